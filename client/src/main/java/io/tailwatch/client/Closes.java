@@ -1,6 +1,8 @@
 package io.tailwatch.client;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -28,6 +30,20 @@ final class Closes {
         if (lastNanosByTick.size() > MOST_TICKS) {
             lastNanosByTick.pollFirstEntry();
         }
+    }
+
+    /** For a tick that no reply has told of, it follows from the two before. */
+    synchronized OptionalLong lastNanos(long tick) {
+        Map.Entry<Long, Long> near = lastNanosByTick.floorEntry(tick);
+        if (near != null && near.getKey() == tick) {
+            return OptionalLong.of(near.getValue());
+        }
+        Map.Entry<Long, Long> far = near == null ? null : lastNanosByTick.lowerEntry(near.getKey());
+        if (near == null || far == null || tick - near.getKey() > MOST_TICKS) {
+            return OptionalLong.empty();
+        }
+        long tickNanos = (near.getValue() - far.getValue()) / (near.getKey() - far.getKey());
+        return OptionalLong.of(near.getValue() + (tick - near.getKey()) * tickNanos);
     }
 
     synchronized Distance distance(long tick, long nowNanos) {

@@ -55,6 +55,10 @@ final class Endpoint {
         beingAsked.set(false);
     }
 
+    boolean hasAnsweredSince(long sinceNanos) {
+        return answeredNanos - sinceNanos >= 0;
+    }
+
     void suspect() {
         suspect = true;
     }

@@ -69,6 +69,7 @@ final class Outbox {
     private final Lock nextInTurn = new ReentrantLock();
 
     private final Closes closes = new Closes();
+    private final Hedges hedges = new Hedges(System::nanoTime);
 
     /** The newest tick for which a position has been refused as late. */
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
@@ -246,7 +247,10 @@ final class Outbox {
                 backoff = bundle.backoff();
                 boolean seemedClosed = tick <= closed.get();
                 long sentNanos = System.nanoTime();
-                reply = router.ask(bundle.call(router.options.json()), backoff);
+                Call call = bundle.call(router.options.json());
+                boolean mayRepeat = !router.options.giveUpAfter().isZero();
+                reply = router.ask(
+                        call, backoff, mayRepeat ? hedges.of(call, closes.lastNanos(tick)) : Hedges.Hedge.NONE);
                 reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
                 bundle.read(reply);
                 if (bundle.foundLate()) {

@@ -255,6 +255,10 @@ final class Router implements AutoCloseable {
 
     /** One server's reply: the first that comes, once silence has sent the call to more than one. It returns in time. */
     Reply ask(Call call, Backoff backoff) throws InterruptedException {
+        return ask(call, backoff, Hedges.Hedge.NONE);
+    }
+
+    Reply ask(Call call, Backoff backoff, Hedges.Hedge hedge) throws InterruptedException {
         // Holds at most one reply from each server.
         BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         AtomicBoolean wanted = new AtomicBoolean(true);
@@ -276,7 +280,8 @@ final class Router implements AutoCloseable {
                     }
                 }
                 long leftNanos = TimeUnit.NANOSECONDS.convert(backoff.leftForAttempt());
-                Reply reply = replies.poll(Math.min(patienceNanos / 4, leftNanos), TimeUnit.NANOSECONDS);
+                long waitNanos = Math.min(patienceNanos / 4, Math.min(leftNanos, hedge.nanosUntilDue()));
+                Reply reply = replies.poll(waitNanos, TimeUnit.NANOSECONDS);
                 if (reply != null) {
                     // With no pause, since the tick may be about to close at its owner.
                     next = reply.isOfNoOwner() ? ofAnotherCluster(tried) : Optional.empty();
@@ -291,7 +296,9 @@ final class Router implements AutoCloseable {
                     return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
                 }
                 judgeSilence(latest, triedNanos);
-                next = latest.isSuspect() ? healthy(call.tick(), tried, turn.getAndIncrement()) : Optional.empty();
+                next = hedge.claim(latest, triedNanos) || latest.isSuspect()
+                        ? healthy(call.tick(), tried, turn.getAndIncrement())
+                        : Optional.empty();
             }
         } finally {
             wanted.set(false);

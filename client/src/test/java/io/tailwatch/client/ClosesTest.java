@@ -10,6 +10,18 @@ class ClosesTest {
     private static final long MILLI = 1_000_000;
 
     @Test
+    void aTickWithNoReplyYetClosesAsTheTwoBeforeItSuggest() {
+        var closes = new Closes();
+        closes.learn(5, 0, Duration.ofMillis(1500));
+        assertThat(closes.lastNanos(8)).isEmpty();
+
+        closes.learn(7, 2000 * MILLI, Duration.ofMillis(1500));
+
+        assertThat(closes.lastNanos(7)).hasValue(3500 * MILLI);
+        assertThat(closes.lastNanos(8)).hasValue(4500 * MILLI);
+    }
+
+    @Test
     void theQuickestRequestTellsWhenATickCloses() {
         var closes = new Closes();
         closes.learn(7, 0, Duration.ofSeconds(1));

@@ -58,6 +58,17 @@ public interface Groups {
      */
     CompletableFuture<byte[]> propose(int group, byte[] entry);
 
+    /** The same for an entry that the followers wait for. They hear of its commit at once, and not with the next entry. */
+    default CompletableFuture<byte[]> proposeAwaited(int group, byte[] entry) {
+        return propose(group, entry);
+    }
+
+    /**
+     * Says that the replica here waits for an entry which is overdue, and must be repeated every few milliseconds while it
+     * does. If the leader has stalled, it is replaced. Never waits.
+     */
+    default void hurry(int group) {}
+
     /** Whether this server leads the group and has applied all that earlier leaders committed. */
     boolean leads(int group);
 

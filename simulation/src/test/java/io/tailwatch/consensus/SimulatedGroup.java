@@ -232,6 +232,13 @@ final class SimulatedGroup {
         return reign.equals(followedBy(follower)) ? world.millis() - replicas.get(follower).steadySinceMillis : -1;
     }
 
+    /** Stands in for a {@code LeaderProbe}. */
+    void hurry() {
+        if (electionMillis > 0 && leader() >= 0 && !reign.server.jvm.isAwake()) {
+            electionMillis = Math.min(electionMillis, world.millis() + 100);
+        }
+    }
+
     void tend() {
         long now = world.millis();
         replicas.forEach((server, replica) -> {

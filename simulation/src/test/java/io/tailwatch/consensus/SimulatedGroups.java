@@ -125,6 +125,13 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public void hurry(int group) {
+        if (hosts(group)) {
+            consensus.groups.get(group).hurry();
+        }
+    }
+
+    @Override
     public boolean leads(int group) {
         Reign reign = reigns.get(group);
         return reign != null && reign.isEstablished();

@@ -12,6 +12,7 @@ public enum Topic {
     SERVER_STATUS(false),
     SAVE_POSITIONS(false),
     WATERMARK(false),
+    REPEAT_POSITIONS(false),
     READ_VEHICLE(false),
     REPLICA_SEEDS(true),
     READ_PATHS(true),

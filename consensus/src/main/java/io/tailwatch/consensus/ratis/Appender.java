@@ -65,6 +65,7 @@ final class Appender extends LogAppenderBase {
     private volatile boolean running;
     private volatile long sentAt = LocalServer.millis();
     private volatile long toldCommitted;
+    private volatile long awaited;
     private volatile long keptUpAt = LocalServer.millis() - KEPT_UP_MILLIS;
     private volatile long keptUpSince;
     private volatile boolean sendingSnapshot;
@@ -121,14 +122,20 @@ final class Appender extends LogAppenderBase {
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
-    /** Only the control group's followers have readers waiting, so others hear of a commit with the next append. */
+    /** A shard's follower hears of other commits with the next append. */
+    void tellCommitOf(long index) {
+        awaited = index;
+        notifyLogAppender();
+    }
+
     @Override
     public void notifyLogAppender() {
         if (busy.get() || !isRunning()) {
             return;
         }
-        boolean owesCommit =
-                group == Groups.CONTROL && toldCommitted < getRaftLog().getLastCommittedIndex();
+        long committed = getRaftLog().getLastCommittedIndex();
+        long wanted = group == Groups.CONTROL ? committed : awaited;
+        boolean owesCommit = toldCommitted < wanted && wanted <= committed;
         if ((owesCommit || hasAppendEntries()) && busy.compareAndSet(false, true)) {
             sendSoon();
         }

@@ -25,9 +25,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The parts that run one group on this server, and the thread that they share. Any of them may wait for the disk. */
 final class Group {
+    private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+
     /** Only other servers' requests are refused. Each part of the group has at most one task of its own waiting. */
     private static final int MAX_WAITING_REQUESTS = 64;
     /** A replica that has just lost its leader is tended this often, for a while. */
@@ -45,12 +49,15 @@ final class Group {
     private final int number;
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
+    private final Takeover takeover;
+    private final LeaderProbe probe;
     private final LeaderDirectory directory;
     private final FenceFinder fenceFinder;
     private final LeaderElection election;
     private final ReplicaMover mover;
     private final RepeatedFailure failures;
     private final AtomicBoolean tending = new AtomicBoolean();
+    private final AtomicBoolean hurried = new AtomicBoolean();
     private volatile boolean elsewhere;
     private volatile boolean closed;
     private volatile boolean hadFiles;
@@ -62,6 +69,7 @@ final class Group {
             LocalServer local,
             int number,
             ReplicaKeeper keeper,
+            Takeover takeover,
             LeaderDirectory directory,
             TargetPlacement placement,
             CatchUpLimit catchUpLimit,
@@ -70,6 +78,9 @@ final class Group {
         this.local = local;
         this.number = number;
         this.keeper = keeper;
+        this.takeover = takeover;
+        probe = new LeaderProbe(
+                local.liveness(), leader -> local.messenger().send(leader, Messenger.Kind.STATUS, number, new byte[0]));
         this.directory = directory;
         thread = OwnThread.named("group-" + number);
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
@@ -116,6 +127,15 @@ final class Group {
             if (!submit(this::tend)) {
                 tending.set(false);
             }
+        }
+    }
+
+    /** See {@link Groups#hurry}. */
+    void hurry() {
+        Replica replica = keeper.replica();
+        if (replica != null && replica.info().isFollower()) {
+            hurried.set(true);
+            poke();
         }
     }
 
@@ -198,6 +218,9 @@ final class Group {
             if (replica != null) {
                 directory.assumeVoters(number, replica.voters());
                 replica.keepAlive();
+                if (hurried.getAndSet(false)) {
+                    replica.leader().ifPresent(leader -> probe(leader, replica));
+                }
                 election.tend(replica);
                 mover.tend(replica);
                 if (keeper.needsNewLeader(replica) && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
@@ -212,6 +235,19 @@ final class Group {
             failures.note(e);
         } finally {
             tending.set(false);
+        }
+    }
+
+    private void probe(int leader, Replica replica) {
+        long term = replica.info().getCurrentTerm();
+        long now = LocalServer.millis();
+        if (replica.info().isFollower()
+                && keeper.gate().caughtUp(replica)
+                && local.liveness().isUp(leader)
+                && !takeover.isUnderWay(term)
+                && probe.findsStalled(leader, term, now - keeper.gate().silentMillis(), now)) {
+            LOG.info("Server {} has stalled while {} waits for it", leader, Groups.name(number));
+            takeover.depose(leader, replica);
         }
     }
 

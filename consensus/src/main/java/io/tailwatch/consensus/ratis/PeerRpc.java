@@ -69,6 +69,10 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         return votesAsked.get();
     }
 
+    void tellCommitOf(long index) {
+        appenders.values().forEach(appender -> appender.tellCommitOf(index));
+    }
+
     void keepAlive() {
         appenders.values().forEach(Appender::keepAlive);
     }

@@ -39,8 +39,8 @@ final class Proposer {
         thread = OwnThread.named("propose-" + group);
     }
 
-    /** Never waits. */
-    CompletableFuture<byte[]> propose(byte[] entry) {
+    /** Never waits. {@code onAppended} is run while the entry is the log's last, if it got there. */
+    CompletableFuture<byte[]> propose(byte[] entry, Runnable onAppended) {
         long term = division.getInfo().getCurrentTerm();
         var proposal = new Proposal(group, entry, () -> division.getInfo().getCurrentTerm() == term);
         if (waitingBytes.addAndGet(entry.length) > MAX_WAITING_BYTES) {
@@ -56,6 +56,7 @@ final class Proposer {
                 proposal.withdraw("its replica has closed");
             } else if (!proposal.reply().isDone()) {
                 submit(proposal);
+                RatisRaces.tolerate(onAppended);
             }
         });
         return proposal.reply();

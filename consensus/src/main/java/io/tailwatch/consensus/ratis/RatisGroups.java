@@ -275,6 +275,22 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     /** The entry, of at most 4 MiB, is not copied and must not be changed afterwards. */
     @Override
     public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+        return propose(group, entry, false);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> proposeAwaited(int group, byte[] entry) {
+        return propose(group, entry, true);
+    }
+
+    @Override
+    public void hurry(int group) {
+        if (takesPart()) {
+            Optional.ofNullable(groups.get(group)).ifPresent(Group::hurry);
+        }
+    }
+
+    private CompletableFuture<byte[]> propose(int group, byte[] entry, boolean awaited) {
         Replica replica = replica(group);
         if (entry.length > MAX_ENTRY_BYTES) {
             return CompletableFuture.failedFuture(
@@ -284,7 +300,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
             return CompletableFuture.failedFuture(
                     new NotProposedException("server " + local.self() + " does not lead " + Groups.name(group)));
         }
-        return replica.propose(entry);
+        return awaited ? replica.proposeAwaited(entry) : replica.propose(entry);
     }
 
     @Override
@@ -419,7 +435,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private Group newGroup(int number) {
         var takeover = new Takeover(number, local.liveness(), directory);
         var keeper = new ReplicaKeeper(local, number, folderOf(number), takeover, Objects.requireNonNull(newMachine));
-        return new Group(local, number, keeper, directory, placement, catchUpLimit, poker);
+        return new Group(local, number, keeper, takeover, directory, placement, catchUpLimit, poker);
     }
 
     /** A group is made once in a run, and is begun before any request can reach it. */

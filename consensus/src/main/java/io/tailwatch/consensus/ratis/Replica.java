@@ -305,7 +305,11 @@ final class Replica implements Moves.Leader, AutoCloseable {
     }
 
     CompletableFuture<byte[]> propose(byte[] entry) {
-        return proposer.propose(entry);
+        return proposer.propose(entry, () -> {});
+    }
+
+    CompletableFuture<byte[]> proposeAwaited(byte[] entry) {
+        return proposer.propose(entry, () -> rpc.tellCommitOf(log().getNextIndex() - 1));
     }
 
     /** Never waits. */

@@ -22,7 +22,18 @@ final class Resolve {
     synchronized void review(int leader, long leaderTerm, List<Integer> voters, long now) {
         if (liveness.isUp(leader)) {
             term = holdsAgainst(leaderTerm, now) ? term : -1;
-        } else if (term != leaderTerm && voters.stream().filter(liveness::isUp).count() > voters.size() / 2) {
+        } else {
+            against(leader, leaderTerm, voters, now);
+        }
+    }
+
+    /** Only where the other voters are enough to elect one of themselves. */
+    synchronized void against(int leader, long leaderTerm, List<Integer> voters, long now) {
+        if (term != leaderTerm
+                && voters.stream()
+                                .filter(voter -> voter != leader && liveness.isUp(voter))
+                                .count()
+                        > voters.size() / 2) {
             term = leaderTerm;
             since = now;
         }

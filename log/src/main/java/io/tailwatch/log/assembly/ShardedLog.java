@@ -36,6 +36,7 @@ import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.paths.store.Scratch;
@@ -180,6 +181,13 @@ public final class ShardedLog implements PositionLog {
         parts.peers().serve(Topic.WATERMARK, (_, watermark) -> {
             gateways.hear(Watermark.read(watermark));
             return CompletableFuture.completedFuture(new byte[0]);
+        });
+        parts.peers().serve(Topic.REPEAT_POSITIONS, (leader, request) -> {
+            var in = new ByteReader(request);
+            return parts.loop()
+                    .call(() -> calls.get(in.unsignedInt())
+                            .repeatTo(leader, in.signed())
+                            .thenApply(_ -> new byte[0]));
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));

@@ -14,7 +14,9 @@ import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -33,6 +35,7 @@ public final class LeaderCalls {
     private final int group;
     private final Shards shards;
     private final LogParts parts;
+    private final Set<Delivery> underWay = new LinkedHashSet<>();
 
     /** Whether the latest attempt left something unsettled, and when the first of that run of attempts did. */
     private boolean failing;
@@ -49,8 +52,27 @@ public final class LeaderCalls {
     /** Gives all that can be learnt of each batch for now. */
     CompletableFuture<List<Outcomes>> deliver(long sender, List<PackedPositions> batches, boolean timely) {
         var delivery = new Delivery(sender, batches, timely);
-        delivery.attempt(IntStream.range(0, batches.size()).boxed().toList(), 0);
+        synchronized (this) {
+            underWay.add(delivery);
+        }
+        delivery.attemptAfter(0);
         return delivery.done;
+    }
+
+    /** Repeats the timely positions up to that tick to a new leader, and completes once they have reached it. */
+    public CompletableFuture<?> repeatTo(int leader, long tick) {
+        List<Delivery> deliveries;
+        synchronized (this) {
+            deliveries = List.copyOf(underWay);
+        }
+        deliveries.forEach(delivery -> delivery.repeatTo(leader, tick));
+        // Their own replies may wait for the seal. This follows them on their connection, and waits for nothing.
+        var empty = new SaveRequest(group, 0, parts.clock().toldClosed(), true, List.of());
+        return parts.peers().call(leader, Topic.SAVE_POSITIONS, empty.write(), Rounds.PATIENCE);
+    }
+
+    private synchronized void forget(Delivery delivery) {
+        underWay.remove(delivery);
     }
 
     private synchronized boolean shouldRepeat(boolean unsettled, long startedAt) {
@@ -113,36 +135,70 @@ public final class LeaderCalls {
         private final List<Outcomes> known;
         private final long startedAt = parts.nanos();
         private final CompletableFuture<List<Outcomes>> done = new CompletableFuture<>();
+        private List<Integer> unsettled;
+
+        /** Only the latest attempt's reply counts. */
+        private int attempts;
+
+        private boolean awaitsReply;
 
         Delivery(long sender, List<PackedPositions> batches, boolean timely) {
             this.sender = sender;
             this.batches = batches;
             this.timely = timely;
             known = new ArrayList<>(Collections.nCopies(batches.size(), Outcomes.NOT_PROPOSED));
+            unsettled = IntStream.range(0, batches.size()).boxed().toList();
         }
 
-        void attempt(List<Integer> indexes, int tries) {
+        synchronized void repeatTo(int leader, long tick) {
+            if (timely
+                    && !done.isDone()
+                    && unsettled.stream().anyMatch(i -> batches.get(i).tick() <= tick)) {
+                if (awaitsReply) {
+                    unsettled.forEach(i -> known.set(i, known.get(i).then(Outcomes.HIDDEN)));
+                }
+                attempt(leader);
+            }
+        }
+
+        synchronized void attemptAfter(int attempt) {
+            if (attempt == attempts) {
+                attempt(likelyLeader(attempts, timely));
+            }
+        }
+
+        private void attempt(int leader) {
             var request = new SaveRequest(
                     group,
                     sender,
                     parts.clock().toldClosed(),
                     timely,
-                    indexes.stream().map(batches::get).toList());
-            Futures.ifSucceeds(call(likelyLeader(tries, timely), request), outcomes -> {
-                var again = new ArrayList<Integer>();
-                for (int i = 0; i < indexes.size(); i++) {
-                    known.set(indexes.get(i), known.get(indexes.get(i)).then(outcomes.get(i)));
-                    if (outcomes.get(i).isWorthRetrying()) {
-                        again.add(indexes.get(i));
-                    }
+                    unsettled.stream().map(batches::get).toList());
+            int attempt = ++attempts;
+            awaitsReply = true;
+            Futures.ifSucceeds(call(leader, request), outcomes -> hear(attempt, outcomes));
+        }
+
+        private synchronized void hear(int attempt, List<Outcomes> outcomes) {
+            if (attempt != attempts) {
+                return;
+            }
+            var again = new ArrayList<Integer>();
+            for (int i = 0; i < unsettled.size(); i++) {
+                known.set(unsettled.get(i), known.get(unsettled.get(i)).then(outcomes.get(i)));
+                if (outcomes.get(i).isWorthRetrying()) {
+                    again.add(unsettled.get(i));
                 }
-                if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(group)) {
-                    Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
-                    parts.loop().after(pause, () -> attempt(again, tries + 1));
-                } else {
-                    done.complete(known);
-                }
-            });
+            }
+            unsettled = again;
+            awaitsReply = false;
+            if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(group)) {
+                Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
+                parts.loop().after(pause, () -> attemptAfter(attempt));
+            } else {
+                forget(this);
+                done.complete(known);
+            }
         }
     }
 }

@@ -64,6 +64,7 @@ public final class ShardLeader {
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
     private final AwaitedGateways gateways;
+    private final RepeatCall repeats;
     private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -107,6 +108,7 @@ public final class ShardLeader {
         conflicts = new ConflictRation(parts::nanos, this::isInLog, () -> leading ? room.rations() : 0);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
+        repeats = new RepeatCall(group, parts, this::decide);
         offers = new Gathering<>(parts.loop(), this::decide);
         readers = new Gathering<>(parts.loop(), this::prove);
     }
@@ -136,6 +138,12 @@ public final class ShardLeader {
             decide();
         }
         conflicts.sweep();
+        // A replica that is further behind is catching up, or has long had no leader.
+        if (awaitsSeal(closed)
+                && !awaitsSeal(closed - 1)
+                && rounds.isSealOverdue(parts.clock().millisSinceClose(closed))) {
+            parts.shards().groups().hurry(group);
+        }
         return awaitsSeal(closed);
     }
 
@@ -302,7 +310,9 @@ public final class ShardLeader {
             return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
         }
         boolean seals = entry.sealThrough() > sealed && awaitsSeal(entry.sealThrough());
-        CompletableFuture<byte[]> applied = parts.shards().groups().propose(group, entry.write());
+        Groups groups = parts.shards().groups();
+        CompletableFuture<byte[]> applied =
+                seals ? groups.proposeAwaited(group, entry.write()) : groups.propose(group, entry.write());
         if (seals) {
             Futures.ifSucceeds(applied, _ -> parts.platform().trace().mark(Step.SEAL, entry.sealThrough()));
         }
@@ -352,7 +362,7 @@ public final class ShardLeader {
     /** Also notes whether this server leads. */
     private boolean owesSeal(long closed) {
         if (!leading) {
-            putOffSeal(rounds.grace());
+            repeats.awaitLead();
             ledSinceTick = parts.clock().schedule().tickAt(parts.liveness().nowMillis());
         } else if (closed > noticedClose
                 && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
@@ -365,6 +375,7 @@ public final class ShardLeader {
         sealIsPutOff = parts.nanos() - sealFromNanos < 0
                 || (parts.nanos() - noticedCloseNanos < rounds.watermarkWait().toNanos() && gateways.anyFor(closed));
         leading = leads();
+        sealIsPutOff |= leading && awaitsSeal(closed) && sealed < closed && repeats.holdsUp(closed);
         return leading
                 && !parts.liveness().mayBeAhead()
                 && !sealIsPutOff

@@ -61,6 +61,11 @@ public record Rounds(Schedule schedule) {
         return Duration.ofMillis(lengthMillis());
     }
 
+    /** Whether a leader that runs and waits for nobody would have sealed by then. */
+    public boolean isSealOverdue(long millisSinceClose) {
+        return !schedule.manual() && millisSinceClose >= 2 * POLL.toMillis();
+    }
+
     private boolean isClosing(long tick, long millis, long withinMillis) {
         return !schedule.manual()
                 && millis < schedule.closeMillis(tick)
@@ -72,9 +77,9 @@ public record Rounds(Schedule schedule) {
         return Duration.ofMillis(lengthMillis()).dividedBy(10);
     }
 
-    /** Time for every gateway to try a new leader with what it has held for that shard. */
+    /** The longest that a new leader waits for a gateway to repeat what it has held for that shard. */
     public Duration grace() {
-        return Duration.ofMillis(schedule.manual() ? 0 : lengthMillis() / 2);
+        return Duration.ofMillis(lengthMillis() * 3 / 2);
     }
 
     private long lengthMillis() {

@@ -198,6 +198,10 @@ public final class SimulatedLog {
 
         public long clockError;
         boolean clockHasLeapt;
+        int ownCalls;
+        int hurries;
+        /** Unless it is -1, this server has not heard of the present leader. */
+        int takesForLeader = -1;
 
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
@@ -244,6 +248,7 @@ public final class SimulatedLog {
             pass(Place.CALLING);
             Server callee = servers.get(to);
             calls += to == id ? 0 : 1;
+            ownCalls++;
             var reply = new CompletableFuture<byte[]>();
             world.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
             carry(callee, () -> {
@@ -310,7 +315,12 @@ public final class SimulatedLog {
 
             return withoutLeader.contains(group - 1)
                     ? OptionalInt.empty()
-                    : OptionalInt.of(leaders[Groups.shardOf(group)]);
+                    : OptionalInt.of(takesForLeader < 0 ? leaders[Groups.shardOf(group)] : takesForLeader);
+        }
+
+        @Override
+        public void hurry(int group) {
+            hurries++;
         }
 
         @Override

@@ -1,0 +1,83 @@
+package io.tailwatch.client;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Which positions also go to a second server, just before their tick closes. A server that stalls then would make them late, and
+ * there is no time left to find out whether it has. See journal/hedged-positions.md. Thread-safe.
+ */
+final class Hedges {
+    /** One request's chance of a copy. For one thread. */
+    interface Hedge {
+        Hedge NONE = new Hedge() {};
+
+        default long nanosUntilDue() {
+            return Long.MAX_VALUE;
+        }
+
+        /** True once at most. The server has had the request since then, and has not replied. */
+        default boolean claim(Endpoint server, long sentNanos) {
+            return false;
+        }
+    }
+
+    /** Time for a busy process to send the copy. */
+    static final long LEAD_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** A server that still runs this long after it got positions has passed them on. */
+    private static final long ROUND_NANOS = Duration.ofMillis(130).toNanos();
+
+    /** Copies add at most one part in so many to the load, over about as many ticks. So they cannot feed an overload. */
+    private static final int PARTS = 8;
+
+    private final LongSupplier nanos;
+    private long newestTick;
+    private long creditBytes;
+
+    Hedges(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
+
+    /** @param lastNanos when the last request for the call's tick must leave, if that is known */
+    Hedge of(Call call, OptionalLong lastNanos) {
+        earn(call);
+        if (lastNanos.isEmpty() || nanos.getAsLong() - lastNanos.getAsLong() > 0) {
+            return Hedge.NONE;
+        }
+        return new Hedge() {
+            private boolean over;
+
+            @Override
+            public long nanosUntilDue() {
+                return over ? Long.MAX_VALUE : lastNanos.getAsLong() - LEAD_NANOS - nanos.getAsLong();
+            }
+
+            @Override
+            public boolean claim(Endpoint server, long sentNanos) {
+                if (nanosUntilDue() > 0) {
+                    return false;
+                }
+                over = true;
+                return !server.hasAnsweredSince(sentNanos + ROUND_NANOS) && spend(call);
+            }
+        };
+    }
+
+    private synchronized void earn(Call call) {
+        if (call.tick() > newestTick) {
+            newestTick = call.tick();
+            creditBytes -= Math.max(0, creditBytes) / PARTS;
+        }
+        creditBytes += call.body().length / PARTS;
+    }
+
+    private synchronized boolean spend(Call call) {
+        if (creditBytes <= 0) {
+            return false;
+        }
+        creditBytes -= call.body().length;
+        return true;
+    }
+}

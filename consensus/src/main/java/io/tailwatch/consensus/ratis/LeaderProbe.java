@@ -1,0 +1,60 @@
+package io.tailwatch.consensus.ratis;
+
+import io.tailwatch.transport.Liveness;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+
+/**
+ * Finds out whether a leader has stalled, while its group waits for an entry that is overdue. The failure detector takes
+ * too long for that, since it must also be right about moving a region. A wrong verdict here costs an election and no
+ * safety. See journal/quick-elections.md. On the group's thread.
+ */
+final class LeaderProbe {
+    /** Longer than most collections. The cores are free to answer, since every search waits for the entry. */
+    static final int PATIENCE_MILLIS = 80;
+
+    /** Time in which this process did not run says nothing of the leader. */
+    static final int LONGEST_STEP_MILLIS = 25;
+
+    /** Where every server keeps stalling, elections only add work. So a few verdicts may come together, and then one in this time. */
+    static final int VERDICT_EVERY_MILLIS = 10_000;
+
+    static final int VERDICTS_TOGETHER = 3;
+
+    private final Liveness liveness;
+    private final IntFunction<? extends Future<?>> ask;
+    private Future<?> answer = CompletableFuture.completedFuture(null);
+    private long askedTerm = -1;
+    private long askedAt;
+    private long reviewedAt;
+    private long waitedMillis;
+    private long nextVerdictAt = Long.MIN_VALUE;
+
+    LeaderProbe(Liveness liveness, IntFunction<? extends Future<?>> ask) {
+        this.liveness = liveness;
+        this.ask = ask;
+    }
+
+    /** To be called every few milliseconds while the entry is overdue. {@code heardAt} is when the leader last sent anything. */
+    boolean findsStalled(int leader, long term, long heardAt, long now) {
+        long step = now - reviewedAt;
+        reviewedAt = now;
+        if (term != askedTerm || heardAt > askedAt || answer.state() == Future.State.SUCCESS) {
+            answer = ask.apply(leader);
+            askedTerm = term;
+            askedAt = now;
+            waitedMillis = 0;
+        } else {
+            waitedMillis += Math.min(step, LONGEST_STEP_MILLIS);
+        }
+        boolean stalled = waitedMillis >= PATIENCE_MILLIS + 2 * liveness.roundTripMillis(leader)
+                || (liveness.isQuiet(leader) && heardAt <= now - PATIENCE_MILLIS);
+        if (!stalled || now < nextVerdictAt) {
+            return false;
+        }
+        nextVerdictAt =
+                Math.max(nextVerdictAt, now - (VERDICTS_TOGETHER - 1L) * VERDICT_EVERY_MILLIS) + VERDICT_EVERY_MILLIS;
+        return true;
+    }
+}

@@ -1,0 +1,100 @@
+package io.tailwatch.consensus.ratis;
+
+import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
+import static io.tailwatch.consensus.ratis.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.SetLiveness;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeaderProbeTest {
+    private static final int LEADER = 1;
+    private static final int STEP = 10;
+
+    private final SetLiveness liveness = new SetLiveness(List.of());
+    private final List<CompletableFuture<Void>> asked = new ArrayList<>();
+    private final LeaderProbe probe = new LeaderProbe(liveness, _ -> {
+        asked.add(new CompletableFuture<>());
+        return asked.getLast();
+    });
+
+    @Test
+    void aLeaderThatDoesNotAnswerHasStalled() {
+        assertThat(firstVerdict(1, 1000)).isEqualTo(1000 + LeaderProbe.PATIENCE_MILLIS);
+        assertThat(asked).hasSize(1);
+    }
+
+    @Test
+    void oneThatAnswersOrSendsEntriesIsOnlyLate() {
+        for (long now = 1000; now < 3000; now += STEP) {
+            assertThat(probe.findsStalled(LEADER, 1, now < 2000 ? 0 : now - now % 50, now))
+                    .isFalse();
+            if (now < 2000 && now % 50 == 0) {
+                asked.getLast().complete(null);
+            }
+        }
+    }
+
+    @Test
+    void aFollowersOwnPauseIsNotHeldAgainstItsLeader() {
+        assertThat(probe.findsStalled(LEADER, 1, 0, 1000)).isFalse();
+
+        assertThat(firstVerdict(1, 5000))
+                .isGreaterThanOrEqualTo(5000 + LeaderProbe.PATIENCE_MILLIS - LeaderProbe.LONGEST_STEP_MILLIS);
+    }
+
+    @Test
+    void oneThatTheFailureDetectorMissesAlreadyIsNotAwaited() {
+        liveness.down.add(LEADER);
+
+        assertThat(firstVerdict(1, 1000)).isEqualTo(1000);
+    }
+
+    @Test
+    void leadersThatStallAtEveryCloseAreReplacedOnlyNowAndThen() {
+        long verdicts = LongStream.rangeClosed(1, 60)
+                .filter(tick -> firstVerdict(tick, 1000 * tick) >= 0)
+                .count();
+
+        assertThat(verdicts).isEqualTo(LeaderProbe.VERDICTS_TOGETHER + 59_000 / LeaderProbe.VERDICT_EVERY_MILLIS);
+    }
+
+    /** Enough of its heartbeats get through that neither the failure detector nor Ratis would replace it. */
+    @Test
+    void followersThatWaitInVainElectOneOfThemselves(@TempDir Path folder) {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            int stalled = cluster.leader(SHARD);
+
+            cluster.lose((to, request) -> to == stalled
+                    ? Messenger.kind(request) == Messenger.Kind.STATUS
+                    : Messenger.kind(request) == Messenger.Kind.APPEND
+                            && Messenger.group(request) == SHARD
+                            && cluster.get(stalled).leads(SHARD)
+                            && LocalServer.millis() % 700 < 400);
+
+            await("another leads", () -> {
+                cluster.all().forEach(groups -> groups.hurry(SHARD));
+                return cluster.findLeader(SHARD).orElse(stalled) != stalled;
+            });
+            cluster.commit(SHARD, 5, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    /** Within half a second, or -1. */
+    private long firstVerdict(long term, long from) {
+        return LongStream.iterate(from, now -> now < from + 500, now -> now + STEP)
+                .filter(now -> probe.findsStalled(LEADER, term, 0, now))
+                .findFirst()
+                .orElse(-1);
+    }
+}
