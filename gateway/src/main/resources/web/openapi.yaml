@@ -485,6 +485,19 @@ paths:
           description: The zones are saved.
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/replicas:
+    put:
+      operationId: setReplicas
+      summary: Set how many replicas each shard has. They are then added or dropped while it runs.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [replicas], properties: {replicas: {type: integer, enum: [3, 5]}}}}}
+      responses:
+        '200':
+          description: The count is saved. The status says when they are in place.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/switch:
     post:
       operationId: advanceSwitch
@@ -967,6 +980,8 @@ components:
               draining: {type: [string, 'null'], description: 'Why it is giving work to the others, if it is.'}
         retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
+        replicas: {type: integer, description: 'How many each shard should have, if there are so many servers.'}
+        replicas_in_place: {type: boolean, description: 'Whether every group now has those that it should, all working.'}
         cluster_id: {type: string}
         history: {type: [string, 'null'], description: 'Names the founding of the cluster, and never changes.'}
         restored_ms: {type: integer, format: int64, description: 'When an earlier release last restored the cluster in place, or 0. A cluster that `--restore` founded has 0, and its `tenure` gives the tick.'}

@@ -40,6 +40,7 @@ public final class Main {
             InitCommand.class,
             FoundCommand.class,
             SetZonesCommand.class,
+            SetReplicasCommand.class,
             AddServerCommand.class,
             RetireServerCommand.class,
             TokenCommand.class,

@@ -41,7 +41,7 @@ final class SetZonesCommand implements Callable<Integer> {
             client.setZones(zones.names());
             new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {
-                ProgressBar.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
+                ProgressBar.note(MoveWait.NOTICE);
                 ClusterWatch.await(
                         client, client.servers(), new ZoneWait(zones, System::nanoTime, ProgressBar::note)::isOver);
                 System.out.println("Every shard and the control group now survive the loss of a zone.");

@@ -1,5 +1,7 @@
 package io.tailwatch.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,6 +110,40 @@ class MembersTest {
     }
 
     @Test
+    void theReplicasChangeWhileItRunsAndItsSuccessorsKeepTheCount() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
+        String hosts = " --hosts " + IntStream.range(0, 5).mapToObj(this::host).collect(Collectors.joining(","));
+        Run.succeeding(folder, "init --shards 2 --out @/c" + hosts);
+        ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
+        start(cluster, 0, 1, 2, 3, 4);
+        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
+            awaitText(client, cluster, 0, "/replicas_in_place", "true");
+
+            Run.succeeding(folder, "set-replicas --cluster @/c --replicas 5");
+            awaitText(client, cluster, 4, "/shards/1/replicas", "[0,1,2,3,4]");
+            assertThat(Run.of(folder, "retire-server --cluster @/c --id 4").err()).contains("fewer than five");
+            Run.succeeding(folder, "backup --cluster @/c --out @/five.backup");
+            Run.succeeding(folder, "init --standby-of @/c --out @/standby" + hosts);
+            stopAll();
+            Run.succeeding(folder, "backup --data @/data-0 @/data-1 @/data-2 --out @/stopped.backup");
+
+            start(cluster, 0, 1, 2, 3, 4);
+            awaitText(client, cluster, 0, "/replicas", "5");
+            Run.succeeding(folder, "set-replicas --cluster @/c --replicas 3");
+            Run.succeeding(folder, "backup --cluster @/c --out @/three.backup");
+        }
+        for (String backup : List.of("five", "stopped", "three")) {
+            Run.succeeding(folder, "init --restore @/%s.backup --out @/%s".formatted(backup, backup) + hosts);
+        }
+        Run.succeeding(folder, "init --restore @/five.backup --replicas 3 --out @/told" + hosts);
+        assertThat(Run.of(folder, "init --restore @/five.backup --out @/few --hosts a,b,c").err()).contains("--replicas 3");
+
+        assertThat(List.of("standby", "five", "stopped", "three", "told"))
+                .map(name -> new ClusterFolder(folder.resolve(name)).config().shardReplicas())
+                .containsExactly(5, 5, 5, 3, 3);
+    }
+
+    @Test
     void aClusterOfOneIsToldHowToGrow() {
         ClusterFolder cluster = startOne();
 
@@ -146,7 +182,7 @@ class MembersTest {
                 Files.readString(cluster.configFile()).replace(cluster.config().clusterId(), "an-earlier-one"));
 
         for (String command :
-                List.of("add-server --host " + host(3), "retire-server --id 2", "set-zones --zones a,b,c")) {
+                List.of("add-server --host " + host(3), "retire-server --id 2", "set-zones --zones a,b,c", "set-replicas --replicas 3")) {
             Run refused = Run.of(folder, command + " --cluster @/old");
             assertThat(refused.exitCode()).as(command).isEqualTo(2);
             assertThat(refused.err()).contains(cluster.config().clusterId(), "an-earlier-one");

@@ -258,6 +258,11 @@ public final class TailwatchClient implements AutoCloseable {
         router.settle(Call.json("PUT", "/v1/zones", zones));
     }
 
+    /** Sets how many replicas each shard has: 3 or 5. */
+    public void setReplicas(int count) throws InterruptedException {
+        router.settle(Call.json("PUT", "/v1/replicas", Map.of("replicas", count)));
+    }
+
     public void retireMember(int id) throws InterruptedException {
         router.settle(Call.of("DELETE", "/v1/members/" + id));
     }

@@ -78,9 +78,9 @@ public interface Groups {
     /** The best guess at the servers with a caught-up replica of the group, known on every server. */
     List<Integer> replicas(int group);
 
-    /** How many a shard should have, if there are so many servers. */
-    default int wantedReplicas() {
-        return ClusterConfig.USUAL_REPLICAS;
+    /** The best guess at how many replicas a commit needs. */
+    default int majority(int group) {
+        return ClusterConfig.USUAL_REPLICAS / 2 + 1;
     }
 
     /** Whether more than half of the group's voters are up or stand aside, as far as this server knows. */

@@ -46,7 +46,7 @@ public interface HostedGroups extends Groups {
         return OptionalLong.empty();
     }
 
-    /** Up to three runs for the shard's next generation, first those on the servers where its replicas belong. */
+    /** Runs for the shard's next generation, first those on the servers where its replicas belong. */
     default List<Run> foundersFor(int shard) {
         return List.of();
     }
@@ -73,6 +73,11 @@ public interface HostedGroups extends Groups {
     /** Whether the group's voters are still to change. It has one too many in each step of that. */
     default boolean hasVotersToMove(int group) {
         return false;
+    }
+
+    /** Whether the group is led, and has the voters that it should, all working. */
+    default boolean isInPlace(int group) {
+        return leader(group).isPresent() && !hasVotersToMove(group) && absentFrom(group).isEmpty();
     }
 
     /**

@@ -69,7 +69,7 @@ public record ClusterState(
     }
 
     static ClusterState founding(ClusterConfig config) {
-        var membership = new Membership(0, config.members(), Set.of(), Set.of());
+        var membership = new Membership(0, config.members(), Set.of(), Set.of(), config.replicas());
         Origin origin = config.origin();
         Tenure tenure = origin == null
                 ? Tenure.FOUNDER

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.KeepEnded.class),
     @JsonSubTypes.Type(Command.Leap.class),
     @JsonSubTypes.Type(Command.SetZones.class),
+    @JsonSubTypes.Type(Command.SetReplicas.class),
     @JsonSubTypes.Type(Command.CopyQueries.class),
     @JsonSubTypes.Type(Command.Suspend.class),
     @JsonSubTypes.Type(Command.Resume.class),
@@ -223,7 +224,7 @@ public sealed interface Command {
     /** A server that was added has been heard from, and now counts towards the majority. */
     record CountMember(int id) implements Command {}
 
-    /** A server for each of a shard's replicas must stay. The entries of releases up to 0.6.0 name none, and mean three. */
+    /** A server for each of a shard's replicas must stay. It names those of the founding; up to 0.6.0 none, for three. */
     record RetireMember(int id, @Nullable Integer replicas) implements Command {
         public RetireMember(int id) {
             this(id, null);
@@ -241,6 +242,9 @@ public sealed interface Command {
 
     /** Gives each member a zone, by its id. */
     record SetZones(Map<Integer, String> zones) implements Command {}
+
+    /** Sets how many replicas each shard should have. */
+    record SetReplicas(int count) implements Command {}
 
     /**
      * Gives a cluster that follows a part of one {@link QueryFile}, whose header has the numbers. It is refused once a

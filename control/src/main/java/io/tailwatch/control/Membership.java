@@ -1,5 +1,8 @@
 package io.tailwatch.control;
 
+import io.tailwatch.transport.MemberList;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.Comparator;
@@ -15,11 +18,22 @@ import java.util.stream.Stream;
 /**
  * The cluster's servers.
  *
- * @param version rises with each change to {@code members}
+ * @param version rises with each change to {@code members} or {@code replicas}
  * @param retiring members that are handing over their work
  * @param retired ids that may not be used again
+ * @param replicas of each shard; null for those that the cluster was founded with
  */
-public record Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
+public record Membership(
+        long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
+    public Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
+        this(version, members, retiring, retired, null);
+    }
+
+    public MemberList list() {
+        return new MemberList(version, members, replicas);
+    }
+
     public boolean has(int id) {
         return members.stream().anyMatch(member -> member.id() == id);
     }
@@ -77,14 +91,14 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         List<Member> grown = Stream.concat(members.stream(), Stream.of(joiner))
                 .sorted(Comparator.comparingInt(Member::id))
                 .toList();
-        return new Membership(version + 1, grown, retiring, retired);
+        return new Membership(version + 1, grown, retiring, retired, replicas);
     }
 
     Membership counting(int id) {
         List<Member> counted = members.stream()
                 .map(member -> member.id() == id ? member.withJoining(false) : member)
                 .toList();
-        return counted.equals(members) ? this : new Membership(version + 1, counted, retiring, retired);
+        return counted.equals(members) ? this : new Membership(version + 1, counted, retiring, retired, replicas);
     }
 
     /** All at once, or replicas would move for each server in turn. */
@@ -98,10 +112,32 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         List<Member> zoned = members.stream()
                 .map(member -> member.inZone(Objects.requireNonNull(zones.get(member.id()))))
                 .toList();
-        return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired);
+        return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired, replicas);
     }
 
-    Membership startingToRetire(int id, int replicas) {
+    /** Why each shard cannot have so many replicas now. */
+    public Optional<String> objectionToReplicas(int count) {
+        long staying = members.stream()
+                .filter(member -> !member.joining() && !retiring.contains(member.id()))
+                .count();
+        return staying < count
+                ? Optional.of("%d replicas need that many servers that have run and are not retiring, not %d: add servers first"
+                        .formatted(count, staying))
+                : Optional.empty();
+    }
+
+    Membership withReplicas(int count) {
+        if (Objects.equals(replicas, count)) {
+            return this;
+        }
+        objectionToReplicas(count).ifPresent(objection -> {
+            throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.CONFLICT, objection);
+        });
+        return new Membership(version + 1, members, retiring, retired, count);
+    }
+
+    Membership startingToRetire(int id, int foundingReplicas) {
+        int needed = Objects.requireNonNullElse(replicas, foundingReplicas);
         if (retired.contains(id) || retiring.contains(id)) {
             return this;
         }
@@ -112,13 +148,13 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         boolean isSpare = members.stream()
                 .filter(member -> member.id() == id || retiring.contains(member.id()))
                 .allMatch(Member::joining);
-        if (!isSpare && members.size() - retiring.size() <= replicas) {
+        if (!isSpare && members.size() - retiring.size() <= needed) {
             throw new QueryBook.ChangeException(
                     QueryBook.ChangeException.Kind.CONFLICT,
                     "retiring server %d would leave fewer than %s replicas; add a server first"
-                            .formatted(id, replicas == ClusterConfig.USUAL_REPLICAS ? "three" : "five"));
+                            .formatted(id, needed == ClusterConfig.USUAL_REPLICAS ? "three" : "five"));
         }
-        return new Membership(version, members, plus(retiring, id), retired);
+        return new Membership(version, members, plus(retiring, id), retired, replicas);
     }
 
     Membership removing(int id) {
@@ -129,7 +165,7 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 version + 1,
                 members.stream().filter(member -> member.id() != id).toList(),
                 retiring.stream().filter(other -> other != id).collect(Collectors.toUnmodifiableSet()),
-                plus(retired, id));
+                plus(retired, id), replicas);
     }
 
     /** For the entries of release 0.4.0, which must apply as they did. */
@@ -146,7 +182,7 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 retiring.stream().filter(kept::containsKey).collect(Collectors.toUnmodifiableSet()),
                 Stream.concat(retired.stream(), members.stream().map(Member::id))
                         .filter(id -> !kept.containsKey(id))
-                        .collect(Collectors.toUnmodifiableSet()));
+                        .collect(Collectors.toUnmodifiableSet()), replicas);
     }
 
     private static Set<Integer> plus(Set<Integer> ids, int id) {

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import java.util.Optional;
 import io.tailwatch.log.lease.Tenure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -80,7 +81,7 @@ public final class QuerySnapshot {
                 partial ? since.getAsLong() : null,
                 tenure(),
                 source.graph(),
-                source.settings(),
+                Optional.ofNullable(state.clusterState().membership().replicas()).map(source.settings()::withReplicas).orElse(source.settings()),
                 hasRows ? state.rows().restored() : null));
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import java.util.stream.IntStream;
 import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.StoppedControlLog;
 import io.tailwatch.log.lease.Tenure;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a stopped server's control log adds up to. */
 public final class StoppedControl {
-    /** The log does not name the founders. No query depends on them, but a change of members needs one. */
-    private static final Member STAND_IN = new Member(0, "founder.invalid", 1, 2);
+    /** The log does not name the founders. No query depends on them, but a change of members or replicas needs some. */
+    private static final List<Member> STAND_INS = IntStream.range(0, ClusterConfig.MOST_REPLICAS)
+            .mapToObj(i -> new Member(Member.MAX_ID - i, "founder.invalid", 1, 2))
+            .toList();
 
     private final StoppedControlLog log;
     private ControlState state;
@@ -62,7 +65,7 @@ public final class StoppedControl {
         return ControlState.founding(new ClusterConfig(
                 ClusterConfig.FORMAT,
                 log.cluster(),
-                List.of(STAND_IN),
+                STAND_INS,
                 stamp.shards(),
                 stamp.window(),
                 stamp.schedule(),

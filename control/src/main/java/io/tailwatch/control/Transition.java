@@ -98,6 +98,7 @@ final class Transition {
                 change(members()
                         .startingToRetire(id, Objects.requireNonNullElse(replicas, ClusterConfig.USUAL_REPLICAS)));
             case Command.SetZones(var zones) -> change(members().inZones(zones));
+            case Command.SetReplicas(int count) -> change(members().withReplicas(count));
             case Command.RemoveMember(int id) -> change(members().removing(id));
         }
         return CommandReply.done(draft.version);

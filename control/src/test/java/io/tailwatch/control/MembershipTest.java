@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.transport.MemberList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,20 @@ class MembershipTest {
                 .startingToRetire(0, 3);
 
         assertThatThrownBy(() -> replacing.startingToRetire(3, 3)).hasMessageContaining("fewer than three");
+    }
+
+    @Test
+    void fiveReplicasNeedFiveServersThatStayAndThenKeepThem() {
+        Membership joined = founders(4).adding(founders(5).members().getLast().withJoining(true));
+        for (Membership few : List.of(founders(4), joined, founders(5).startingToRetire(0, 3))) {
+            assertThatThrownBy(() -> few.withReplicas(5)).hasMessageContaining("not 4");
+        }
+
+        Membership five = founders(5).withReplicas(5);
+        assertThat(five.list()).isEqualTo(new MemberList(1, five.members(), 5));
+        assertThat(five.withReplicas(5)).isEqualTo(five);
+        assertThatThrownBy(() -> five.startingToRetire(0, 3)).hasMessageContaining("fewer than five");
+        assertThat(five.withReplicas(3).startingToRetire(0, 5).removing(0).replicas()).isEqualTo(3);
     }
 
     private static Membership founders(int count) {

@@ -161,7 +161,7 @@ public final class Server implements AutoCloseable {
         own(platform);
 
         Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, secrets, graph);
-        ServerGauges.register(registry, status, parts, liveness, self.id(), config.shardReplicas());
+        ServerGauges.register(registry, status, parts, liveness, self.id());
         own(Gateway.start(new GatewayParts(
                 platform,
                 self,

@@ -47,8 +47,7 @@ final class ServerGauges {
             Supplier<ServerStatus> status,
             Core core,
             Liveness liveness,
-            int self,
-            int replicas) {
+            int self) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tailwatch.build.info", () -> 1)
@@ -86,7 +85,7 @@ final class ServerGauges {
                 "Shards with a replica that is missing or behind",
                 now -> now.shards().stream()
                         .filter(shard -> shard.replicas().size()
-                                < Math.min(replicas, now.servers().size()))
+                                < Math.min(now.replicas(), now.servers().size()))
                         .count());
         gauges.add(
                 "vehicles",

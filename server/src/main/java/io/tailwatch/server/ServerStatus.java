@@ -42,6 +42,8 @@ record ServerStatus(
         List<Peer> servers,
         List<Integer> retired,
         boolean survivesZoneLoss,
+        int replicas,
+        boolean replicasInPlace,
         String clock,
         long tickMs,
         long closeDelayMs,
@@ -117,6 +119,9 @@ record ServerStatus(
                         .toList(),
                 clusterState.membership().retired().stream().sorted().toList(),
                 ZoneProblems.survivesAnyLoss(liveness, groups, config.shards()),
+                liveness.memberList().shardReplicas(config),
+                // After the count, so that it is never said of an earlier one.
+                groups.current(config.shards()).allMatch(groups::isInPlace),
                 config.schedule().manual() ? "manual" : "wall",
                 config.schedule().tickMillis(),
                 config.schedule().closeDelayMillis(),

@@ -187,8 +187,8 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
-    public int wantedReplicas() {
-        return placement.replicas();
+    public int majority(int group) {
+        return directory.majority(group);
     }
 
     @Override

@@ -148,7 +148,7 @@ public record ClusterSettings(
                 Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
                 Objects.requireNonNullElse(partition, theirs.partition()),
                 zones,
-                replicas);
+                replicas == null ? theirs.replicas() : replicas);
     }
 
     public ClusterConfig newConfig(List<Member> members) {
@@ -158,7 +158,7 @@ public record ClusterSettings(
     ClusterConfig newConfig(List<Member> members, @Nullable Origin origin) {
         if (replicaCount() > Math.max(ClusterConfig.USUAL_REPLICAS, members.size())) {
             throw new BadInputException(
-                    "--replicas %d needs that many servers, not %d".formatted(replicas, members.size()));
+                    "--replicas %d needs that many servers, not %d: add some, or name --replicas 3".formatted(replicas, members.size()));
         }
         Schedule schedule = new Schedule(
                 "manual".equals(clock),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param partition {@code cost} or {@code count}: what regions are cut by
  * @param origin null unless it was founded by a restore or as a standby
  * @param foundAt ISO 8601: the founders that are running then found the cluster, and none does before. Null for no such order
- * @param replicas of each shard; null for three
+ * @param replicas of each shard at the founding; null for three
  */
 public record ClusterConfig(
         int format,
@@ -39,8 +39,14 @@ public record ClusterConfig(
     public static final int MOST_REPLICAS = 5;
 
     public ClusterConfig {
-        if (replicas != null && replicas != USUAL_REPLICAS && replicas != MOST_REPLICAS) {
-            throw new BadInputException("a shard has 3 or 5 replicas, not " + replicas);
+        if (replicas != null) {
+            requireReplicas(replicas);
+        }
+    }
+
+    public static void requireReplicas(long count) {
+        if (count != USUAL_REPLICAS && count != MOST_REPLICAS) {
+            throw new BadInputException("a shard has 3 or 5 replicas, not " + count);
         }
     }
 
@@ -87,7 +93,7 @@ public record ClusterConfig(
                 usual ? null : count);
     }
 
-    /** A shard has fewer only if the cluster has fewer servers. */
+    /** At the founding: see {@link MemberList#shardReplicas}. A shard has fewer only if the cluster has fewer servers. */
     public int shardReplicas() {
         return replicas == null ? USUAL_REPLICAS : replicas;
     }

@@ -1,14 +1,30 @@
 package io.tailwatch.transport;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The cluster's servers in order of id. Version 0 is the founding list. */
-public record MemberList(long version, List<Member> members) {
+/**
+ * The cluster's servers in order of id. Version 0 is the founding list.
+ *
+ * @param replicas of each shard; null for those that the cluster was founded with
+ */
+public record MemberList(
+        long version, List<Member> members, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
     public MemberList {
         members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
+    }
+
+    public MemberList(long version, List<Member> members) {
+        this(version, members, null);
+    }
+
+    /** How many a shard should have now. */
+    public int shardReplicas(ClusterConfig founding) {
+        return replicas == null ? founding.shardReplicas() : replicas;
     }
 
     public boolean has(int id) {
@@ -45,6 +61,6 @@ public record MemberList(long version, List<Member> members) {
     public MemberList withoutLargeIds() {
         return new MemberList(
                 version,
-                members.stream().filter(member -> member.id() <= Member.MAX_ID).toList());
+                members.stream().filter(member -> member.id() <= Member.MAX_ID).toList(), replicas);
     }
 }

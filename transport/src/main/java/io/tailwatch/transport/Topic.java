@@ -23,6 +23,7 @@ public enum Topic {
     DETOUR(false),
     BULK_DETOUR(true),
     RESULT_COPY(true),
+    RESULT_COPIED(true),
     CONTROL_SNAPSHOT(true),
     IS_RETIRED(false),
     BRIDGED(false),

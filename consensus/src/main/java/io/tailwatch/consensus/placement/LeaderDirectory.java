@@ -122,8 +122,11 @@ public final class LeaderDirectory {
     }
 
     private boolean hasQuorum(int group, Predicate<Integer> counts) {
-        List<Integer> voters = voters(group);
-        return voters.stream().filter(counts).count() > voters.size() / 2;
+        return voters(group).stream().filter(counts).count() >= majority(group);
+    }
+
+    public int majority(int group) {
+        return voters(group).size() / 2 + 1;
     }
 
     public List<Integer> voters(int group) {

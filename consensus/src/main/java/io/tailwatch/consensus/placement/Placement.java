@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * evenness: a group's replicas are in as many zones as there are.
  */
 public final class Placement {
-    private static final int CONTROL_VOTERS = 5;
+    public static final int CONTROL_VOTERS = 5;
 
     /** Of the unused ids below a server's, only so many are replayed, or a large id would take minutes. */
     private static final int LONGEST_GAP = 32;

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.placement;
 
+import io.tailwatch.transport.MemberList;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Run;
@@ -32,7 +33,7 @@ public final class TargetPlacement {
     private static final int RETURNING_MILLIS = 60_000;
 
     private final int shards;
-    private final int replicas;
+    private final ClusterConfig config;
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
@@ -47,11 +48,15 @@ public final class TargetPlacement {
     private volatile Set<Integer> countedOn = Set.of();
     private volatile List<List<Integer>> groups;
 
+    /** The count that {@link #groups} were placed for. */
+    private volatile int replicas;
+
     /**
      * A server may be down for {@code replaceAfter} before its shards' replicas move. The control group's small one moves
      * after a third of that.
      */
     public TargetPlacement(ClusterConfig config, Liveness liveness, Duration replaceAfter) {
+        this.config = config;
         this.liveness = liveness;
         this.replaceAfter = replaceAfter;
         shards = config.shards();
@@ -81,7 +86,7 @@ public final class TargetPlacement {
         return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
-    /** See {@link Groups#wantedReplicas}. */
+    /** How many a shard should have, if there are so many servers. */
     public int replicas() {
         return replicas;
     }
@@ -154,15 +159,18 @@ public final class TargetPlacement {
                 .findFirst();
     }
 
-    /** Whether a group with these voters is to gain or lose one. It may, until new zones have been taken in. */
+    /** Whether a group with these voters is to gain or lose one. It may, until new zones or replicas have been taken in. */
     public boolean moves(int group, List<Integer> voters) {
         return !placedFor.contains(Zones.of(liveness.members()))
+                || replicas != liveness.memberList().shardReplicas(config)
                 || voters.size() > of(group).size()
                 || of(group).stream().anyMatch(server -> !voters.contains(server) && liveness.isUp(server));
     }
 
     public void refresh(long nowMillis) {
-        List<Integer> members = liveness.members().stream().map(Member::id).toList();
+        MemberList list = liveness.memberList();
+        List<Integer> members = list.members().stream().map(Member::id).toList();
+        int count = list.shardReplicas(config);
         for (int server : members) {
             // Without a majority, this server cannot tell who is down.
             boolean up = liveness.isUp(server) || !liveness.hasMajority();
@@ -177,25 +185,27 @@ public final class TargetPlacement {
         dead.forEach(server -> deadAt.put(server, nowMillis));
         deadAt.values().removeIf(at -> nowMillis - at >= RETURNING_MILLIS);
         // Where each server is in every group, a voter slot can be nobody else's, though this one has not seen it lost.
-        returning = Set.copyOf(members.size() <= replicas ? members : deadAt.keySet());
+        returning = Set.copyOf(members.size() <= count ? members : deadAt.keySet());
 
         List<Integer> staying =
                 members.stream().filter(server -> !retiring.contains(server)).toList();
-        Available forShards = available(staying, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
+        Available forShards = available(staying, count, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
         Available forControl = available(
                 staying,
+                count,
                 server -> since(upAt, server, nowMillis) < replaceAfter.toMillis()
                         && since(heardAt, server, nowMillis) < soon);
-        Zones zones = Zones.of(liveness.members());
-        List<Object> placeFor = List.of(forShards, forControl, zones);
+        Zones zones = Zones.of(list.members());
+        List<Object> placeFor = List.of(forShards, forControl, zones, count);
         if (!forControl.up().isEmpty() && !placedFor.equals(placeFor)) {
             List<List<Integer>> placed =
-                    new ArrayList<>(Placement.of(shards, replicas, forShards.up(), forShards.down(), zones));
+                    new ArrayList<>(Placement.of(shards, count, forShards.up(), forShards.down(), zones));
             placed.set(
                     Groups.CONTROL,
-                    Placement.of(0, replicas, forControl.up(), forControl.down(), zones)
+                    Placement.of(0, count, forControl.up(), forControl.down(), zones)
                             .getFirst());
             groups = placed;
+            replicas = count;
             countedOn = Set.copyOf(forShards.up());
             placedFor = placeFor;
         }
@@ -215,9 +225,9 @@ public final class TargetPlacement {
         return servers.stream().filter(test).collect(Collectors.toUnmodifiableSet());
     }
 
-    private Available available(List<Integer> servers, Predicate<Integer> isUp) {
+    private Available available(List<Integer> servers, int count, Predicate<Integer> isUp) {
         List<Integer> up = new ArrayList<>(servers.stream().filter(isUp).toList());
-        List<Integer> drained = drained(up);
+        List<Integer> drained = drained(up, count);
         up.removeAll(drained);
         return new Available(
                 up,
@@ -226,7 +236,7 @@ public final class TargetPlacement {
     }
 
     /** As many of those that want no replicas as leaves a place for each of a shard's. Those that are well again come last. */
-    private List<Integer> drained(List<Integer> up) {
+    private List<Integer> drained(List<Integer> up, int count) {
         Map<Integer, Drain> drains =
                 up.stream().collect(Collectors.toMap(server -> server, server -> Drain.of(liveness, server)));
         return drains.entrySet().stream()
@@ -235,7 +245,7 @@ public final class TargetPlacement {
                                 server -> server.getValue().cause() == Drain.Cause.NONE)
                         .thenComparing(Map.Entry::getKey))
                 .map(Map.Entry::getKey)
-                .limit(Math.max(0, up.size() - replicas))
+                .limit(Math.max(0, up.size() - count))
                 .toList();
     }
 }

@@ -311,8 +311,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
-    public int wantedReplicas() {
-        return placement.replicas();
+    public int majority(int group) {
+        return directory.majority(group);
     }
 
     @Override

@@ -162,6 +162,7 @@ final class Routes {
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
         api.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
+        api.put("/v1/replicas").handler(access.with(Right.ADMIN, json(audit.of(operator::setReplicas))));
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
         api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
         api.get(Switch.EDGES_PATH).handler(access.withServerPassOr(Right.EXPORT, switches::edges));

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.function.IntSupplier;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -46,13 +47,14 @@ public final class StreamRoom {
     /**
      * @param places what this server may hold, if the others' streams are as they told
      * @param placesBefore what it held when they may have told it
+     * @param rank how many of the others have a lower id
      */
-    private record Allowance(long places, int placesBefore, int othersUp) {}
+    private record Allowance(long places, int placesBefore, int othersUp, long rank) {}
 
     private final Streams.Parts parts;
     private final AtomicInteger places;
     private final AtomicLong resumes = new AtomicLong();
-    private volatile Allowance allowance = new Allowance(Integer.MAX_VALUE, 0, 0);
+    private volatile Allowance allowance = new Allowance(Integer.MAX_VALUE, 0, 0, 0);
 
     // On the loop.
     private final Queue<Integer> recentPlaces = new ArrayDeque<>();
@@ -74,16 +76,19 @@ public final class StreamRoom {
      * @param most streams that this server can hold
      * @param survived how many servers a shard may lose
      */
-    public void begin(int self, int most, int survived) {
-        parts.loop().execute(() -> review(self, most, survived));
-        parts.loop().every(REVIEW, () -> review(self, most, survived));
+    public void begin(int self, int most, IntSupplier survived) {
+        Runnable review = () -> review(self, most, survived.getAsInt());
+        parts.loop().execute(review);
+        parts.loop().every(REVIEW, review);
     }
 
     /** For how many new streams the cluster has room. The others may have opened as many as this server since they told. */
     public long left() {
         Allowance now = allowance;
         int held = places.get();
-        return Math.max(0, now.places - held - (long) now.othersUp * Math.max(0, held - now.placesBefore));
+        long left = now.places - held - (long) now.othersUp * Math.max(0, held - now.placesBefore);
+        // All may be opening one just now, so the last places go to the servers in order of id.
+        return left > now.rank ? left : 0;
     }
 
     public void noteResume() {
@@ -112,7 +117,8 @@ public final class StreamRoom {
         int before = recentPlaces.size() > REVIEWS_OF_LAG ? recentPlaces.remove() : recentPlaces.element();
         long elsewhere = up.values().stream().mapToLong(Told::places).sum() - own.places;
         long limit = limits.isEmpty() ? most : afterALoss(limits, Zones.of(members), survived);
-        allowance = new Allowance(limit - elsewhere - displaced, before, up.size() - 1);
+        long rank = up.keySet().stream().filter(id -> id < self).count();
+        allowance = new Allowance(limit - elsewhere - displaced, before, up.size() - 1, rank);
     }
 
     private void countDisplaced(Map<Integer, Told> up) {

@@ -308,6 +308,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
+    public CompletableFuture<Void> setReplicas(int count) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Void> retireMember(int id) {
         return members.removeIf(member -> member.id() == id)
                 ? CompletableFuture.completedFuture(null)

@@ -56,6 +56,9 @@ class OperatorApiTest {
         for (String host : List.of("a\\nb", "a b", "a/b", "user@a", "a:80", "")) {
             api.send("POST", "/v1/members", member.replace("five", host)).assertRefused(400, "host must be");
         }
+        api.send("PUT", "/v1/replicas", "{'replicas':5}").assertJson("{'replicas':5}");
+        api.send("PUT", "/v1/replicas", "{'replicas':4}").assertRefused(400, "3 or 5");
+        api.send("PUT", "/v1/replicas", "[]").assertRefused(400, "replicas");
         api.send("DELETE", "/v1/members/5", "").assertJson("{'id':5}");
         api.send("DELETE", "/v1/members/5", "").assertRefused(400, "no server 5");
     }

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each server's own limit is applied as its routes apply it, and news takes half a second. */
 class StreamRoomTest {
@@ -65,7 +64,7 @@ class StreamRoomTest {
             };
             var places = new AtomicInteger();
             var room = new StreamRoom(new Streams.Parts(time, loop, Schedule.WALL, liveness, null, null, null), places);
-            room.begin(self.id(), MOST, survived);
+            room.begin(self.id(), MOST, () -> survived);
             servers.add(new Server(self.id(), room, places));
         }
         time.advance(Duration.ofSeconds(2));
@@ -114,7 +113,7 @@ class StreamRoomTest {
         start(zones, survived);
         IntStream.range(0, 20).forEach(_ -> crowd(0));
         int admitted = open();
-        assertThat(admitted).isBetween(serversWorth * MOST * 99 / 100, serversWorth * MOST + zones.length());
+        assertThat(admitted).isBetween(serversWorth * MOST * 99 / 100, serversWorth * MOST);
 
         IntStream.range(0, lost).forEach(down::add);
         int waiting = admitted - open();
@@ -145,7 +144,6 @@ class StreamRoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/results/last-stream-admitted-twice.md", withExceptions = AssertionError.class)
     void onlyOneServerGivesOutTheLastPlace() {
         start("---", 1);
         servers.forEach(server -> server.places.set(2 * MOST / 3));
@@ -154,6 +152,6 @@ class StreamRoomTest {
 
         servers.stream().filter(server -> server.room.left() > 0).forEach(server -> server.places.incrementAndGet());
 
-        assertThat(open()).isLessThanOrEqualTo(2 * MOST);
+        assertThat(open()).isEqualTo(2 * MOST);
     }
 }

@@ -78,7 +78,7 @@ public final class DiskWatch {
     boolean mustRefuse(int group) {
         List<Integer> replicas = shards.replicas(group);
         long shortDisks = replicas.stream().filter(this::saysItIsShort).count();
-        return shortDisks > 0 && replicas.size() - shortDisks <= shards.groups().wantedReplicas() / 2;
+        return shortDisks > 0 && replicas.size() - shortDisks < shards.groups().majority(group);
     }
 
     private boolean saysItIsShort(int server) {

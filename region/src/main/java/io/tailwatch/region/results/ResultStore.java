@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import java.util.function.IntSupplier;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
@@ -77,11 +78,11 @@ public final class ResultStore {
     private long expectedTick = NO_TICK;
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
-        this(platform, peers, liveness, space, 1);
+        this(platform, peers, liveness, space, () -> 1);
     }
 
     /** Its results survive the loss of so many servers, since each goes to as many others. */
-    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, int backupHolders) {
+    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, IntSupplier backupHolders) {
         this.platform = platform;
         this.liveness = liveness;
         self = peers.self();
@@ -198,6 +199,7 @@ public final class ResultStore {
     private boolean answerIfReady(Waiter waiter) {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
+        parts.forEach(copies::hasten);
         List<Part> copied = parts.stream().filter(Part::wasCopied).toList();
         boolean isAll = waiter.waited && expectedTick != request.fromTick() && copied.size() == parts.size();
         boolean ready = isAll || (!waiter.waited && !copied.isEmpty());

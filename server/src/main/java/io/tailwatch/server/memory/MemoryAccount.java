@@ -1,5 +1,7 @@
 package io.tailwatch.server.memory;
 
+import java.util.function.IntFunction;
+import java.util.Optional;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -50,6 +52,10 @@ public final class MemoryAccount {
     private final int edges;
     private final long heapBytes;
     private volatile Limits limits;
+
+    /** The latest load, divided for so many replicas. */
+    private volatile IntFunction<Limits> limitsWith;
+
     private volatile boolean refused;
     private long refusingUntilMillis;
 
@@ -58,7 +64,8 @@ public final class MemoryAccount {
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limits = divide(0, 0, 0, false, QueryLoad.NONE, Set.of());
+        limitsWith = count -> divide(0, 0, 0, false, QueryLoad.NONE, Set.of(), count);
+        limits = limitsWith.apply(replicas());
     }
 
     /** Refuses a heap in which a server could not even start. */
@@ -95,7 +102,21 @@ public final class MemoryAccount {
                         .unsigned(refusing ? 1 : 0)
                         .unsigned(rounded(roomOfNames))
                         .toArray());
-        limits = divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring);
+        limitsWith = count -> divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count);
+        limits = limitsWith.apply(replicas());
+    }
+
+    private int replicas() {
+        return liveness.memberList().shardReplicas(config);
+    }
+
+    /** Why the present load allows no change to so many. More of them take more heap, and plan for more lost servers. */
+    public Optional<String> objectionToReplicas(int count) {
+        Headroom then = limitsWith.apply(count).headroom();
+        return count > replicas() && (then.roomForVehicles() == 0 || then.roomForQueries() == 0)
+                ? Optional.of("with %d replicas the heaps would be full with the present %d vehicles and %d queries: add servers first"
+                        .formatted(count, then.vehicles(), then.queries()))
+                : Optional.empty();
     }
 
     /** From any thread. */
@@ -118,7 +139,8 @@ public final class MemoryAccount {
             long ownRoomOfNames,
             boolean refusingHere,
             QueryLoad queries,
-            Set<Integer> retiring) {
+            Set<Integer> retiring,
+            int replicas) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         long liveliestShard = ownLiveliestShard;
@@ -144,7 +166,7 @@ public final class MemoryAccount {
                         roomOfNames, liveness.isUp(member.id()) ? said.get().unsigned() : 0);
             }
         }
-        Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
+        Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), edges);
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()

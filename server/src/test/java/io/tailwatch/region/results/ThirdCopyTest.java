@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each result goes to two other servers, as with five replicas. Server 0 finds it. */
 class ThirdCopyTest {
@@ -25,11 +24,12 @@ class ThirdCopyTest {
         final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(TICK)));
         final SteppedNetwork network;
         final List<ResultStore> stores;
+        int copies = 2;
 
         Stores(int servers) {
             network = new SteppedNetwork(time, servers);
             stores = network.ends.stream()
-                    .map(end -> new ResultStore(time, end, end, ResultSpace.HEAP_ONLY, 2))
+                    .map(end -> new ResultStore(time, end, end, ResultSpace.HEAP_ONLY, () -> copies))
                     .toList();
         }
 
@@ -83,7 +83,6 @@ class ThirdCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/five-replicas.md", withExceptions = AssertionError.class)
     void aResultThatWasDeliveredFromItsOnlyCopyOutlivesThatCopy() {
         for (int receiver = 1; receiver < 4; receiver++) {
             var cluster = new Stores(5);
@@ -93,10 +92,10 @@ class ThirdCopyTest {
             cluster.time.advance(Duration.ofMillis(200));
             cluster.network.down.add(0);
             cluster.network.silent.clear();
-            Status delivered = cluster.collect();
+            assertThat(cluster.collect()).isEqualTo(Status.EXACT);
 
             cluster.network.down.add(receiver);
-            assertThat(cluster.collect()).as("without %d", receiver).isEqualTo(delivered);
+            assertThat(cluster.collect()).as("without %d", receiver).isEqualTo(Status.EXACT);
         }
     }
 
@@ -107,6 +106,34 @@ class ThirdCopyTest {
         cluster.time.advance(Duration.ofSeconds(10));
 
         assertThat(cluster.network.calls).containsEntry(Topic.RESULT_COPY, 2);
+    }
+
+    @Test
+    void aHolderThatWasToldOfTheOtherCopyServesItsOwnAsItIs() {
+        var cluster = new Stores(5);
+        cluster.search();
+        cluster.time.advance(Duration.ofMillis(200));
+        cluster.network.silent.add(0);
+
+        assertThat(cluster.collect()).isEqualTo(Status.EXACT);
+        assertThat(cluster.network.calls).containsEntry(Topic.RESULT_COPY, 2);
+    }
+
+    @Test
+    void earlierResultsGetTheirThirdCopyWhenTheReplicasRise() {
+        for (int other = 1; other < 5; other++) {
+            var cluster = new Stores(5);
+            cluster.copies = 1;
+            cluster.time.advance(Duration.ofSeconds(1));
+            cluster.search();
+            cluster.time.advance(Duration.ofSeconds(1));
+            assertThat(cluster.network.calls).containsEntry(Topic.RESULT_COPY, 1);
+
+            cluster.copies = 2;
+            cluster.time.advance(Duration.ofSeconds(1));
+            cluster.network.down.addAll(List.of(0, other));
+            assertThat(cluster.collect()).as("without %d", other).isEqualTo(Status.EXACT);
+        }
     }
 
     @Test

@@ -77,6 +77,21 @@ class MemoryAccountTest {
     }
 
     @Test
+    void aLoadThatFitsOnlyThreeReplicasAllowsNoChangeToFive() {
+        for (int server = 1; server < 5; server++) {
+            account(server, SMALL_MACHINE, 0, CITY_QUERIES);
+        }
+        time.advance(Duration.ofSeconds(2));
+        MemoryAccount empty = account(0, SMALL_MACHINE, 0, CITY_QUERIES);
+        assertThat(empty.objectionToReplicas(5)).isEmpty();
+
+        long all = empty.headroom().roomForVehicles();
+        MemoryAccount full = account(0, SMALL_MACHINE, all * 9 / 10, CITY_QUERIES);
+        assertThat(full.objectionToReplicas(5).orElse("")).contains("add servers");
+        assertThat(full.objectionToReplicas(3)).isEmpty();
+    }
+
+    @Test
     void namesTakeRoomFromVehiclesAndQueriesOnEveryServerButAreNotCountedAsVehicles() {
         MemoryAccount holder = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
         Headroom numeric = holder.headroom();

@@ -152,8 +152,7 @@ public final class StoppedServers {
             notes.accept("Warning: if this cluster's standby was forced, it may have had newer changes.");
         }
         DataStamp stamp = found.log().stamp();
-        var settings = QueryFile.Settings.of(stamp.shards(), stamp.window(), stamp.schedule(), partitionOf(found));
-        var source = new QueryFile.Source(found.log().cluster(), control.lineage(), stamp.graph(), settings);
+        var source = new QueryFile.Source(found.log().cluster(), control.lineage(), stamp.graph(), settingsOf(found));
         // A copy of the folder has newer files than the log.
         long takenAtMillis = stamp.schedule().manual() || queries.fixedThrough() < 0
                 ? found.extent().writtenMillis()
@@ -163,12 +162,13 @@ public final class StoppedServers {
                 found.data().toString());
     }
 
-    /** It is the one setting that a server's own folder lacks, and it changes no result. */
-    private static String partitionOf(Found found) throws IOException {
+    /** A server's own folder lacks the partition, and until its first checkpoint the founding replicas. Neither changes a result. */
+    private static QueryFile.Settings settingsOf(Found found) throws IOException {
+        DataStamp stamp = found.log().stamp();
         var above = new ClusterFolder(found.data().resolve(".."));
         return above.exists() && above.config().clusterId().equals(found.log().cluster())
-                ? above.config().partition()
-                : "cost";
+                ? QueryFile.Settings.of(above.config())
+                : QueryFile.Settings.of(stamp.shards(), stamp.window(), stamp.schedule(), "cost");
     }
 
     @SuppressWarnings("JdkObsolete")

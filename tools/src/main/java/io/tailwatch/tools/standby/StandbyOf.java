@@ -1,5 +1,6 @@
 package io.tailwatch.tools.standby;
 
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
@@ -39,7 +40,19 @@ public final class StandbyOf implements Predecessor {
 
     @Override
     public QueryFile.Settings settings() {
-        return QueryFile.Settings.of(config);
+        return QueryFile.Settings.of(config).withReplicas(presentReplicas());
+    }
+
+    /** The folder knows only those of the founding. */
+    private int presentReplicas() {
+        try (TailwatchClient client = new TailwatchClient(options.withGiveUpAfter(PATIENCE))) {
+            return client.status().path("replicas").asInt(config.shardReplicas());
+        } catch (ClientException warnedOfLater) {
+            return config.shardReplicas();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return config.shardReplicas();
+        }
     }
 
     @Override

@@ -112,8 +112,13 @@ public final class FailureDetector implements Liveness {
 
     @Override
     public void setMembers(long version, List<Member> members) {
+        setMembers(new MemberList(version, members));
+    }
+
+    @Override
+    public void setMembers(MemberList offered) {
+        long version = offered.version();
         if (version > newestList().version()) {
-            var offered = new MemberList(version, members);
             setup.save().accept(newestList.updateAndGet(own -> version > own.version() ? located(offered) : own));
         }
     }
@@ -268,7 +273,7 @@ public final class FailureDetector implements Liveness {
             // It may have run alone, and its logs then differ from the others' under the same terms.
             setup.links().trip("this disk is from before the cluster grew, as server " + sender + " shows");
         } else if (isBlank || own.heeds(sender, offered, self) || isSeconded(sender, offered)) {
-            setMembers(offered.version(), offered.members());
+            setMembers(offered);
         }
     }
 
@@ -515,7 +520,7 @@ public final class FailureDetector implements Liveness {
     private MemberList located(MemberList given) {
         return new MemberList(
                         given.version(),
-                        given.members().stream().map(setup.links()::locate).toList())
+                        given.members().stream().map(setup.links()::locate).toList(), given.replicas())
                 .withoutLargeIds();
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.operator;
 
+import io.tailwatch.transport.ClusterConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
@@ -136,6 +137,16 @@ public final class OperatorRoutes {
                             (int) Numbers.whole("a server's id", id, 0, Integer.MAX_VALUE),
                             Zones.requireName(zone.asText(""))));
             return parts.admin().setZones(zones).thenApply(_ -> zones);
+        });
+    }
+
+    public CompletableFuture<?> setReplicas(RoutingContext request) {
+        return bodies.read(request, MAX_MEMBER_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            String named = QueryJson.tree(json).path("replicas").asText("");
+            int count = (int) Numbers.whole("replicas", named, 0, Integer.MAX_VALUE);
+            ClusterConfig.requireReplicas(count);
+            return parts.admin().setReplicas(count).thenApply(_ -> Map.of("replicas", count));
         });
     }
 

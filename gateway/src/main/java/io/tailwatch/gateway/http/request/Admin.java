@@ -20,6 +20,8 @@ public interface Admin {
 
     CompletableFuture<Void> setZones(Map<Integer, String> zones);
 
+    CompletableFuture<Void> setReplicas(int count);
+
     /** Takes the next step towards owning the ticks. */
     CompletableFuture<Switch.Report> advance(Switch.Order order);
 
