@@ -48,7 +48,8 @@ abstract class MoveWait {
         } else if (nanos.getAsLong() - possibleNanos >= PATIENCE.toNanos()) {
             throw new ClientException(
                     HttpURLConnection.HTTP_UNAVAILABLE,
-                    shortfall + " while servers " + down + " are down: start, replace or retire them, and run this again");
+                    shortfall + " while servers " + down
+                            + " are down: start, replace or retire them, and run this again");
         }
         return false;
     }

@@ -1,7 +1,5 @@
 package io.tailwatch.cli;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -121,7 +121,8 @@ class MembersTest {
 
             Run.succeeding(folder, "set-replicas --cluster @/c --replicas 5");
             awaitText(client, cluster, 4, "/shards/1/replicas", "[0,1,2,3,4]");
-            assertThat(Run.of(folder, "retire-server --cluster @/c --id 4").err()).contains("fewer than five");
+            assertThat(Run.of(folder, "retire-server --cluster @/c --id 4").err())
+                    .contains("fewer than five");
             Run.succeeding(folder, "backup --cluster @/c --out @/five.backup");
             Run.succeeding(folder, "init --standby-of @/c --out @/standby" + hosts);
             stopAll();
@@ -136,7 +137,9 @@ class MembersTest {
             Run.succeeding(folder, "init --restore @/%s.backup --out @/%s".formatted(backup, backup) + hosts);
         }
         Run.succeeding(folder, "init --restore @/five.backup --replicas 3 --out @/told" + hosts);
-        assertThat(Run.of(folder, "init --restore @/five.backup --out @/few --hosts a,b,c").err()).contains("--replicas 3");
+        assertThat(Run.of(folder, "init --restore @/five.backup --out @/few --hosts a,b,c")
+                        .err())
+                .contains("--replicas 3");
 
         assertThat(List.of("standby", "five", "stopped", "three", "told"))
                 .map(name -> new ClusterFolder(folder.resolve(name)).config().shardReplicas())
@@ -181,8 +184,11 @@ class MembersTest {
                 old.resolve("config.json"),
                 Files.readString(cluster.configFile()).replace(cluster.config().clusterId(), "an-earlier-one"));
 
-        for (String command :
-                List.of("add-server --host " + host(3), "retire-server --id 2", "set-zones --zones a,b,c", "set-replicas --replicas 3")) {
+        for (String command : List.of(
+                "add-server --host " + host(3),
+                "retire-server --id 2",
+                "set-zones --zones a,b,c",
+                "set-replicas --replicas 3")) {
             Run refused = Run.of(folder, command + " --cluster @/old");
             assertThat(refused.exitCode()).as(command).isEqualTo(2);
             assertThat(refused.err()).contains(cluster.config().clusterId(), "an-earlier-one");

@@ -77,7 +77,9 @@ public interface HostedGroups extends Groups {
 
     /** Whether the group is led, and has the voters that it should, all working. */
     default boolean isInPlace(int group) {
-        return leader(group).isPresent() && !hasVotersToMove(group) && absentFrom(group).isEmpty();
+        return leader(group).isPresent()
+                && !hasVotersToMove(group)
+                && absentFrom(group).isEmpty();
     }
 
     /**

@@ -1,10 +1,9 @@
 package io.tailwatch.control;
 
-import io.tailwatch.transport.MemberList;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's servers.
@@ -24,7 +24,10 @@ import java.util.stream.Stream;
  * @param replicas of each shard; null for those that the cluster was founded with
  */
 public record Membership(
-        long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired,
+        long version,
+        List<Member> members,
+        Set<Integer> retiring,
+        Set<Integer> retired,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
     public Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
         this(version, members, retiring, retired, null);
@@ -121,8 +124,9 @@ public record Membership(
                 .filter(member -> !member.joining() && !retiring.contains(member.id()))
                 .count();
         return staying < count
-                ? Optional.of("%d replicas need that many servers that have run and are not retiring, not %d: add servers first"
-                        .formatted(count, staying))
+                ? Optional.of(
+                        "%d replicas need that many servers that have run and are not retiring, not %d: add servers first"
+                                .formatted(count, staying))
                 : Optional.empty();
     }
 
@@ -165,7 +169,8 @@ public record Membership(
                 version + 1,
                 members.stream().filter(member -> member.id() != id).toList(),
                 retiring.stream().filter(other -> other != id).collect(Collectors.toUnmodifiableSet()),
-                plus(retired, id), replicas);
+                plus(retired, id),
+                replicas);
     }
 
     /** For the entries of release 0.4.0, which must apply as they did. */
@@ -182,7 +187,8 @@ public record Membership(
                 retiring.stream().filter(kept::containsKey).collect(Collectors.toUnmodifiableSet()),
                 Stream.concat(retired.stream(), members.stream().map(Member::id))
                         .filter(id -> !kept.containsKey(id))
-                        .collect(Collectors.toUnmodifiableSet()), replicas);
+                        .collect(Collectors.toUnmodifiableSet()),
+                replicas);
     }
 
     private static Set<Integer> plus(Set<Integer> ids, int id) {

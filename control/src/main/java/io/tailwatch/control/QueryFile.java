@@ -76,15 +76,25 @@ public final class QueryFile {
     }
 
     /** The clock is {@code wall} or {@code manual}. Three replicas are not named. */
-    public record Settings(int shards, int window, long tickMs, long closeDelayMs, String clock, String partition,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
+    public record Settings(
+            int shards,
+            int window,
+            long tickMs,
+            long closeDelayMs,
+            String clock,
+            String partition,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer replicas) {
         public static Settings of(ClusterConfig config) {
-            return of(config.shards(), config.window(), config.schedule(), config.partition()).withReplicas(config.shardReplicas());
+            return of(config.shards(), config.window(), config.schedule(), config.partition())
+                    .withReplicas(config.shardReplicas());
         }
 
         public static Settings of(int shards, int window, Schedule schedule, String partition) {
             String clock = schedule.manual() ? "manual" : "wall";
-            return new Settings(shards, window, schedule.tickMillis(), schedule.closeDelayMillis(), clock, partition, null);
+            return new Settings(
+                    shards, window, schedule.tickMillis(), schedule.closeDelayMillis(), clock, partition, null);
         }
 
         public Settings withReplicas(int count) {

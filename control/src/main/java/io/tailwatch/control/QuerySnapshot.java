@@ -1,6 +1,5 @@
 package io.tailwatch.control;
 
-import java.util.Optional;
 import io.tailwatch.log.lease.Tenure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,9 @@ public final class QuerySnapshot {
                 partial ? since.getAsLong() : null,
                 tenure(),
                 source.graph(),
-                Optional.ofNullable(state.clusterState().membership().replicas()).map(source.settings()::withReplicas).orElse(source.settings()),
+                Optional.ofNullable(state.clusterState().membership().replicas())
+                        .map(source.settings()::withReplicas)
+                        .orElse(source.settings()),
                 hasRows ? state.rows().restored() : null));
     }
 

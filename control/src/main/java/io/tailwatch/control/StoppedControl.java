@@ -1,6 +1,5 @@
 package io.tailwatch.control;
 
-import java.util.stream.IntStream;
 import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.StoppedControlLog;
 import io.tailwatch.log.lease.Tenure;
@@ -11,6 +10,7 @@ import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped server's control log adds up to. */

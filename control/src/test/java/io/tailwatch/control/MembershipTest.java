@@ -1,10 +1,10 @@
 package io.tailwatch.control;
 
-import io.tailwatch.transport.MemberList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -72,7 +72,8 @@ class MembershipTest {
         assertThat(five.list()).isEqualTo(new MemberList(1, five.members(), 5));
         assertThat(five.withReplicas(5)).isEqualTo(five);
         assertThatThrownBy(() -> five.startingToRetire(0, 3)).hasMessageContaining("fewer than five");
-        assertThat(five.withReplicas(3).startingToRetire(0, 5).removing(0).replicas()).isEqualTo(3);
+        assertThat(five.withReplicas(3).startingToRetire(0, 5).removing(0).replicas())
+                .isEqualTo(3);
     }
 
     private static Membership founders(int count) {

@@ -43,11 +43,7 @@ final class ServerGauges {
     }
 
     static void register(
-            MeterRegistry registry,
-            Supplier<ServerStatus> status,
-            Core core,
-            Liveness liveness,
-            int self) {
+            MeterRegistry registry, Supplier<ServerStatus> status, Core core, Liveness liveness, int self) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tailwatch.build.info", () -> 1)

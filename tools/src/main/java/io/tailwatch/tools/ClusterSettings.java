@@ -157,8 +157,8 @@ public record ClusterSettings(
 
     ClusterConfig newConfig(List<Member> members, @Nullable Origin origin) {
         if (replicaCount() > Math.max(ClusterConfig.USUAL_REPLICAS, members.size())) {
-            throw new BadInputException(
-                    "--replicas %d needs that many servers, not %d: add some, or name --replicas 3".formatted(replicas, members.size()));
+            throw new BadInputException("--replicas %d needs that many servers, not %d: add some, or name --replicas 3"
+                    .formatted(replicas, members.size()));
         }
         Schedule schedule = new Schedule(
                 "manual".equals(clock),

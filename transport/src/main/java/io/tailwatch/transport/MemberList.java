@@ -1,11 +1,11 @@
 package io.tailwatch.transport;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's servers in order of id. Version 0 is the founding list.
@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
  * @param replicas of each shard; null for those that the cluster was founded with
  */
 public record MemberList(
-        long version, List<Member> members, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
+        long version,
+        List<Member> members,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
     public MemberList {
         members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
     }
@@ -61,6 +63,7 @@ public record MemberList(
     public MemberList withoutLargeIds() {
         return new MemberList(
                 version,
-                members.stream().filter(member -> member.id() <= Member.MAX_ID).toList(), replicas);
+                members.stream().filter(member -> member.id() <= Member.MAX_ID).toList(),
+                replicas);
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.consensus.placement;
 
-import io.tailwatch.transport.MemberList;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Run;
@@ -8,6 +7,7 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import io.tailwatch.transport.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,7 +189,8 @@ public final class TargetPlacement {
 
         List<Integer> staying =
                 members.stream().filter(server -> !retiring.contains(server)).toList();
-        Available forShards = available(staying, count, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
+        Available forShards =
+                available(staying, count, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
         Available forControl = available(
                 staying,
                 count,

@@ -99,7 +99,10 @@ public final class Gateway implements AutoCloseable {
         int maxStreams = maxConnections - maxConnections / 5;
         parts.streams()
                 .room()
-                .begin(parts.self().id(), maxStreams, () -> parts.liveness().memberList().shardReplicas(parts.config()) / 2);
+                .begin(
+                        parts.self().id(),
+                        maxStreams,
+                        () -> parts.liveness().memberList().shardReplicas(parts.config()) / 2);
         Supplier<Deployable> listener = () -> context -> gateway.listen(context, memory, idle, maxStreams);
         try {
             eventLoops

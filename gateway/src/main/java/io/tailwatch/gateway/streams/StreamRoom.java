@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import java.util.function.IntSupplier;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /**
  * Admits new streams only while all of the cluster's would fit after the worst loss that it survives. One that

@@ -1,6 +1,5 @@
 package io.tailwatch.region.results;
 
-import java.util.function.IntSupplier;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -82,7 +82,8 @@ public final class ResultStore {
     }
 
     /** Its results survive the loss of so many servers, since each goes to as many others. */
-    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, IntSupplier backupHolders) {
+    public ResultStore(
+            Platform platform, Peers peers, Liveness liveness, ResultSpace space, IntSupplier backupHolders) {
         this.platform = platform;
         this.liveness = liveness;
         self = peers.self();

@@ -1,7 +1,5 @@
 package io.tailwatch.server.memory;
 
-import java.util.function.IntFunction;
-import java.util.Optional;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -16,7 +14,9 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Divides the smallest server's heap between vehicles and queries. Each may take what the other leaves, but for a part
@@ -114,8 +114,9 @@ public final class MemoryAccount {
     public Optional<String> objectionToReplicas(int count) {
         Headroom then = limitsWith.apply(count).headroom();
         return count > replicas() && (then.roomForVehicles() == 0 || then.roomForQueries() == 0)
-                ? Optional.of("with %d replicas the heaps would be full with the present %d vehicles and %d queries: add servers first"
-                        .formatted(count, then.vehicles(), then.queries()))
+                ? Optional.of(
+                        "with %d replicas the heaps would be full with the present %d vehicles and %d queries: add servers first"
+                                .formatted(count, then.vehicles(), then.queries()))
                 : Optional.empty();
     }
 
@@ -166,7 +167,8 @@ public final class MemoryAccount {
                         roomOfNames, liveness.isUp(member.id()) ? said.get().unsigned() : 0);
             }
         }
-        Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), edges);
+        Footprint footprint = Footprint.of(
+                counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), edges);
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()

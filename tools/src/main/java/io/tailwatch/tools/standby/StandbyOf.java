@@ -1,9 +1,9 @@
 package io.tailwatch.tools.standby;
 
-import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;

@@ -520,7 +520,8 @@ public final class FailureDetector implements Liveness {
     private MemberList located(MemberList given) {
         return new MemberList(
                         given.version(),
-                        given.members().stream().map(setup.links()::locate).toList(), given.replicas())
+                        given.members().stream().map(setup.links()::locate).toList(),
+                        given.replicas())
                 .withoutLargeIds();
     }
 

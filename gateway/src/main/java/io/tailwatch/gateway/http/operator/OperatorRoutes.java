@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.operator;
 
-import io.tailwatch.transport.ClusterConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
@@ -14,6 +13,7 @@ import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
