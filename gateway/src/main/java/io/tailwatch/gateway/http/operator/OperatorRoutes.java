@@ -13,6 +13,7 @@ import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
@@ -136,6 +137,16 @@ public final class OperatorRoutes {
                             (int) Numbers.whole("a server's id", id, 0, Integer.MAX_VALUE),
                             Zones.requireName(zone.asText(""))));
             return parts.admin().setZones(zones).thenApply(_ -> zones);
+        });
+    }
+
+    public CompletableFuture<?> setReplicas(RoutingContext request) {
+        return bodies.read(request, MAX_MEMBER_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            String named = QueryJson.tree(json).path("replicas").asText("");
+            int count = (int) Numbers.whole("replicas", named, 0, Integer.MAX_VALUE);
+            ClusterConfig.requireReplicas(count);
+            return parts.admin().setReplicas(count).thenApply(_ -> Map.of("replicas", count));
         });
     }
 
