@@ -178,6 +178,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [kafka-without-state](kafka-without-state.md) | How do the Kafka connectors do without a topic of their own? | Each record has one time, the source writes gap records, and the upgrade runs by itself | Yes |
 | [kafka-sink-thread](kafka-sink-thread.md) | How does a Kafka sink keep going when Connect does not call it? | It pauses no partition, and has a thread and a producer of its own | Yes |
 | [host-names](host-names.md) | How do servers and the client call a host that Java's URLs and TLS refuse? | Call its address, and check the name in the trust manager | Yes |
+| [helm-chart](helm-chart.md) | How does it run on Kubernetes with no risk to its data? | A StatefulSet for each server, read from `config.json`, which restarts nothing by itself | |
 
 ## Maps and files
 
