@@ -3,12 +3,19 @@ package io.tailwatch.log;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The whole cluster's log, from any server. Futures may complete on a network thread. */
+/**
+ * The whole cluster's log, from any server. Futures may complete on a network thread.
+ *
+ * <p>A {@code shard} is one of the tick's {@link Layout}. A {@code slice} is the vehicles that one of the founding shards had,
+ * wherever they are now.
+ */
 public interface PositionLog {
     /** Stands for every sender that may read vehicles' places anyway, as all may in a cluster without tokens. */
     long TRUSTED = 0;
@@ -45,6 +52,38 @@ public interface PositionLog {
     record TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names) {
         public TickPositions(long[] vehicles, long[] points) {
             this(vehicles, points, false, VehicleNames.NONE);
+        }
+
+        /** Of several shards. It is leapt only if none was running. */
+        public static TickPositions joined(List<TickPositions> pieces) {
+            int count = pieces.stream().mapToInt(piece -> piece.points.length).sum();
+            long[] vehicles = new long[count];
+            long[] points = new long[count];
+            var names = new VehicleNames.Builder();
+            int at = 0;
+            for (TickPositions piece : pieces) {
+                System.arraycopy(piece.vehicles, 0, vehicles, at, piece.points.length);
+                System.arraycopy(piece.points, 0, points, at, piece.points.length);
+                for (int i = 0; i < piece.names.size(); i++) {
+                    names.set(at + i, piece.names, i);
+                }
+                at += piece.points.length;
+            }
+            return new TickPositions(vehicles, points, pieces.stream().allMatch(TickPositions::leapt), names.build());
+        }
+
+        public TickPositions within(Slice slice) {
+            if (slice.equals(Slice.ALL)) {
+                return this;
+            }
+            int[] kept = IntStream.range(0, vehicles.length)
+                    .filter(i -> slice.holds(vehicles[i]))
+                    .toArray();
+            return new TickPositions(
+                    Arrays.stream(kept).mapToLong(i -> vehicles[i]).toArray(),
+                    Arrays.stream(kept).mapToLong(i -> points[i]).toArray(),
+                    leapt,
+                    names.select(kept));
         }
     }
 
@@ -97,6 +136,13 @@ public interface PositionLog {
         }
     }
 
+    /** The tick has turned out to be another layout's. */
+    final class MovedException extends RuntimeException {
+        public MovedException(String message) {
+            super(message);
+        }
+    }
+
     /** The generation that has the tick cannot be read now. It may come back. */
     final class AwayException extends RuntimeException {
         private final long throughTick;
@@ -132,6 +178,11 @@ public interface PositionLog {
         return save(TRUSTED, tick, vehicles, points);
     }
 
+    /** By this server's view. Cheap. */
+    default Layout layoutAt(long tick, int foundingShards) {
+        return Layout.founding(foundingShards);
+    }
+
     /** Whether no shard has had a leader since this server started, as while all replay their logs. Nothing can be saved yet. */
     default boolean isStarting() {
         return false;
@@ -145,8 +196,8 @@ public interface PositionLog {
         return false;
     }
 
-    /** The server that leads the shard's newest generation, if one that is up is known to. */
-    default OptionalInt leaderOf(int shard) {
+    /** A server that is up, and is known to lead the newest generation of a shard that now has some of the slice. */
+    default OptionalInt leaderOf(int slice) {
         return OptionalInt.empty();
     }
 
@@ -167,14 +218,15 @@ public interface PositionLog {
      */
     CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles);
 
-    /** The first tick of the shard's generation that has this tick, or -1 if that has been forgotten. Cheap. */
+    /** The first tick of the shard's generation that has this tick, or -1 if that has been forgotten. A whole copy is no new start. Cheap. */
     default long generationStart(int shard, long tick) {
         return 0;
     }
 
     /**
      * Answers a region's request for paths from any replica that has sealed the tick, waiting for the seal and moving
-     * between replicas and generations until the future is cancelled. Fails only with {@link ExpiredException}.
+     * between replicas and generations until the future is cancelled. Fails only with {@link ExpiredException} or
+     * {@link MovedException}.
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
 
@@ -188,33 +240,33 @@ public interface PositionLog {
     CompletableFuture<Long> firstNotSilent(int shard, long from, long closed);
 
     /**
-     * Exactly the saved positions that a shard has for a tick. It waits and fails like {@link #readPaths}, but needs only
+     * Exactly a slice's saved positions of a tick. It waits and expires like {@link #readPaths}, but needs only
      * that tick to be in the log, and yields to live work. It fails with {@link AwayException} rather than wait for a
      * generation that has been succeeded.
      *
      * @param namedSince the reader has read every tick from this one on with names, and still knows them. The tick itself
      *     gets every name, and {@link #WITHOUT_NAMES} none.
      */
-    CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince);
+    CompletableFuture<TickPositions> readTick(int slice, long tick, long namedSince);
 
-    default CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return readTick(shard, tick, WITHOUT_NAMES);
+    default CompletableFuture<TickPositions> readTick(int slice, long tick) {
+        return readTick(slice, tick, WITHOUT_NAMES);
     }
 
     /** Like {@link #readTick}, but fails with {@link AwayException} rather than wait for a closed tick of an absent shard. */
-    default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
-        return readTick(shard, tick, namedSince);
+    default CompletableFuture<TickPositions> readTickUnlessAway(int slice, long tick, long namedSince) {
+        return readTick(slice, tick, namedSince);
     }
 
-    default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
-        return readTickUnlessAway(shard, tick, WITHOUT_NAMES);
+    default CompletableFuture<TickPositions> readTickUnlessAway(int slice, long tick) {
+        return readTickUnlessAway(slice, tick, WITHOUT_NAMES);
     }
 
     /**
      * What the servers that are up hold of a tick whose generation has been succeeded, with every name. It may lack acknowledged positions, and
      * have some that were never acknowledged. It fails with {@link AwayException}, through the last tick of which they hold none.
      */
-    default CompletableFuture<TickPositions> readPart(int shard, long tick) {
+    default CompletableFuture<TickPositions> readPart(int slice, long tick) {
         return CompletableFuture.failedFuture(new AwayException("nothing is left of tick " + tick, Long.MAX_VALUE));
     }
 

@@ -8,6 +8,14 @@ public final class ShardHash {
     public static int shardOf(long vehicle, int shards) {
         long hash = (vehicle ^ (vehicle >>> 33)) * 0xff51afd7ed558ccdL;
         hash = (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
-        return (int) (((hash >>> 32) * shards) >>> 32);
+        return shardAt(hash >>> 32, shards);
+    }
+
+    static int shardAt(long hash, int shards) {
+        return (int) ((hash * shards) >>> 32);
+    }
+
+    static long firstHashOf(int shard, int shards) {
+        return Math.ceilDiv((long) shard << 32, shards);
     }
 }

@@ -1,12 +1,13 @@
 package io.tailwatch.log;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
  * Which new vehicles the log may take. All are called often, from any thread.
  *
- * @param perShard how many vehicles one shard may hold, beside its reserve
+ * @param perShard how many vehicles one of the founding shards may hold, beside its reserve
  * @param isRider a query's rider gets in whatever the room. Each standing query is charged for one.
  * @param onRefusal is told of each new vehicle that is refused
  */
@@ -28,6 +29,12 @@ public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable
     /** The vehicles whose room so many bytes of names take. */
     public static long ofNames(long bytes) {
         return Math.ceilDiv(bytes, NAME_BYTES);
+    }
+
+    /** For a shard that is one of so many, where {@link #perShard} is for one of {@code founding}. */
+    public VehicleRoom dividedInto(IntSupplier shards, int founding) {
+        return new VehicleRoom(
+                () -> (long) ((double) perShard.getAsLong() * founding / shards.getAsInt()), isRider, onRefusal);
     }
 
     /** How many rations of conflicts a shard's leader has room for. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
 
 /**
  * The paths that a region had of the shards that it has left out. They stay as silent vehicles, in this region whoever comes to
@@ -33,6 +34,15 @@ final class RetainedPaths {
             byShard.computeIfAbsent(shard, _ -> new BitSet()).set(slot);
             slots.set(slot);
         }
+    }
+
+    /** Deals them to new shards. */
+    void reshard(LongToIntFunction shardOf) {
+        byShard.clear();
+        slots.stream()
+                .forEach(slot -> byShard.computeIfAbsent(
+                                shardOf.applyAsInt(engine.path(slot).vehicle()), _ -> new BitSet())
+                        .set(slot));
     }
 
     /** For a shard that the next load reads. */

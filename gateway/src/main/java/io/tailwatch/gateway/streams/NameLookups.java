@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.HeldNames;
 import io.tailwatch.log.ShardHash;
@@ -106,20 +107,22 @@ final class NameLookups {
             if (!once) {
                 asked.clear();
             }
-            LongArrayList[] byShard = new LongArrayList[shards];
+            Layout layout = log.layoutAt(tick, shards);
+            LongArrayList[] byShard = new LongArrayList[layout.count()];
             Arrays.setAll(byShard, _ -> new LongArrayList());
             drafts.stream()
                     .filter(EventDraft::lacksNames)
                     .forEach(draft -> draft.forEachMissing(number -> {
                         if (asked.add(number)) {
-                            byShard[ShardHash.shardOf(number, shards)].add(number);
+                            byShard[ShardHash.shardOf(number, byShard.length)].add(number);
                         }
                     }));
-            for (int shard = 0; shard < shards; shard++) {
+            for (int shard = 0; shard < byShard.length; shard++) {
                 LongArrayList numbers = byShard[shard];
                 for (int from = 0; from < numbers.size(); from += MOST_A_QUESTION) {
                     int to = Math.min(numbers.size(), from + MOST_A_QUESTION);
-                    questions.add(new Question(shard, tick, Arrays.copyOfRange(numbers.elements(), from, to)));
+                    questions.add(new Question(
+                            layout.firstShard() + shard, tick, Arrays.copyOfRange(numbers.elements(), from, to)));
                 }
             }
         });

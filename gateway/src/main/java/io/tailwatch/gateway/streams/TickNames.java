@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardHash;
 import java.util.Arrays;
@@ -7,14 +8,16 @@ import java.util.Arrays;
 /** Says which {@link CachedName}s are right for one tick. A shard's new generation knows none of the old one's names. */
 final class TickNames {
     final long tick;
+
     private final long[] generationStarts;
     private final long latestStart;
 
     TickNames(PositionLog log, int shards, long tick) {
         this.tick = tick;
-        generationStarts = new long[shards];
-        Arrays.setAll(generationStarts, shard -> {
-            long start = log.generationStart(shard, tick);
+        Layout layout = log.layoutAt(tick, shards);
+        generationStarts = new long[layout.count()];
+        Arrays.setAll(generationStarts, index -> {
+            long start = log.generationStart(layout.firstShard() + index, tick);
             return start < 0 ? tick : start;
         });
         latestStart = Arrays.stream(generationStarts).max().orElseThrow();

@@ -1,6 +1,7 @@
 package io.tailwatch.log.assembly;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.lease.Generation;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
@@ -10,7 +11,6 @@ import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.shards.Shards;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells an operator which shards are away or have been renewed, and when exact results return. */
@@ -21,10 +21,19 @@ record ShardProblems(Shards shards, int window) {
             return Stream.empty();
         }
         Generations generations = shards.generations();
-        Stream<String> ofShards = IntStream.range(0, shards.count())
+        Layout layout = shards.layoutAt(shards.clock().closed() + 1);
+        Stream<String> ofShards = layout.shards()
                 .mapToObj(shard -> describe(shard, generations.of(shard)).map(text -> "shard " + shard + " " + text))
                 .flatMap(Optional::stream);
-        return Stream.concat(lapse().stream(), ofShards);
+        return Stream.concat(Stream.concat(lapse().stream(), brokenCopy(layout).stream()), ofShards);
+    }
+
+    private Optional<String> brokenCopy(Layout layout) {
+        long exactFrom = exactFrom(layout.firstTick());
+        return layout.copy() == Layout.Copy.GIVEN_UP && shards.clock().closed() < exactFrom
+                ? Optional.of("a shard was lost as the cluster resharded at tick %d. Results are exact again from %s"
+                        .formatted(layout.firstTick(), name(exactFrom)))
+                : Optional.empty();
     }
 
     private Optional<String> lapse() {

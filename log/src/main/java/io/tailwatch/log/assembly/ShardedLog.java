@@ -2,7 +2,9 @@ package io.tailwatch.log.assembly;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.Slice;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
@@ -24,6 +26,7 @@ import io.tailwatch.log.read.PathQuestion;
 import io.tailwatch.log.read.PathReader;
 import io.tailwatch.log.read.PathService;
 import io.tailwatch.log.read.ReadWarmer;
+import io.tailwatch.log.read.SliceReads;
 import io.tailwatch.log.read.VehicleReads;
 import io.tailwatch.log.replica.LocalReplicas;
 import io.tailwatch.log.replica.LostGenerationFiles;
@@ -31,6 +34,7 @@ import io.tailwatch.log.replica.ReplicaRoom;
 import io.tailwatch.log.replica.Retention;
 import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.log.reshard.Filler;
 import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
@@ -38,6 +42,7 @@ import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -58,9 +63,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +127,7 @@ public final class ShardedLog implements PositionLog {
     private final PathReader reader;
     private final PathService service;
     private final PartReads partReads;
+    private final SliceReads sliceReads;
 
     private volatile boolean starting = true;
     private volatile long searchedThrough = -1;
@@ -144,7 +150,7 @@ public final class ShardedLog implements PositionLog {
         heap = new ReplicaRoom(
                 platform.heapBytes(),
                 platform::nanos,
-                group -> shards.generations().hasSuccessor(group));
+                group -> shards.generations().isDispensable(group));
         Loop loop = platform.newLoop("log");
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
         answers = platform.newLoop("log-answers");
@@ -155,12 +161,20 @@ public final class ShardedLog implements PositionLog {
         var entries = new BytesInFlight(platform.heapBytes());
         var lookups = new BytesInFlight(platform.heapBytes());
         gateways = new AwaitedGateways(parts);
-        leaders = new ByGroup<>(group ->
-                new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, gateways, entries, lookups));
+        leaders = new ByGroup<>(group -> new ShardLeader(
+                group,
+                parts,
+                room.dividedInto(() -> shards.countBeside(group), shards.founding()),
+                Retention.secondsKept(config),
+                disks,
+                gateways,
+                entries,
+                lookups));
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, absence, peers, loop);
         service = new PathService(replicas, absence, clock, platform, loop);
         partReads = new PartReads(parts);
+        sliceReads = new SliceReads(parts, reader, partReads);
     }
 
     /** A fresh replica of one generation of a shard. It takes the place of any earlier one. */
@@ -192,11 +206,13 @@ public final class ShardedLog implements PositionLog {
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);
+        var filler = new Filler(parts, sliceReads, leaders, () -> searchedThrough, this::tendSeals);
         parts.loop().every(TEND_READS, () -> {
             absence.review();
             service.review();
             reader.tend();
             warmer.tend();
+            filler.tend();
         });
         parts.platform()
                 .newDiskLoop("disk-watch")
@@ -219,7 +235,7 @@ public final class ShardedLog implements PositionLog {
         heap.dropForgotten(generations);
         scratches.keySet().removeIf(generations::hasForgotten);
         boolean waiting = false;
-        for (int group : generations.groups(shards.count()).toArray()) {
+        for (int group : generations.groups(shards.founding()).toArray()) {
             waiting |= leaders.get(group).tendSeal(closed);
         }
         long pause = Math.clamp(
@@ -243,8 +259,8 @@ public final class ShardedLog implements PositionLog {
     @Override
     public boolean isStarting() {
         if (starting
-                && IntStream.range(0, shards.count())
-                        .anyMatch(shard -> leaderOf(shard).isPresent())) {
+                && IntStream.range(0, shards.founding())
+                        .anyMatch(slice -> leaderOf(slice).isPresent())) {
             starting = false;
         }
         return starting;
@@ -252,14 +268,21 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public boolean isAbsent(int shard, long tick) {
-        int group = shards.groupAt(shard, tick);
-        return group == Shards.FORGOTTEN || absence.isAbsent(group);
+        return absence.isAbsent(shard, tick);
     }
 
     @Override
-    public OptionalInt leaderOf(int shard) {
-        int leader = shards.leader(shards.generations().newestGroup(shard));
-        return leader == Shards.NOBODY ? OptionalInt.empty() : OptionalInt.of(leader);
+    public Layout layoutAt(long tick, int foundingShards) {
+        return shards.layoutAt(tick);
+    }
+
+    @Override
+    public OptionalInt leaderOf(int slice) {
+        return shards.layoutAt(parts.clock().closed() + 1)
+                .shardsOf(founding(slice))
+                .map(shard -> shards.leader(shards.generations().newestGroup(shard)))
+                .filter(leader -> leader != Shards.NOBODY)
+                .findFirst();
     }
 
     @Override
@@ -270,15 +293,25 @@ public final class ShardedLog implements PositionLog {
     @Override
     public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
         PathQuestion question = PathQuestion.names(shard, tick, vehicles);
-        return ask(question, reader::read, body -> question.namesIn(body, generationStart(shard, tick)));
+        return question.ask(
+                reader::read,
+                body -> question.namesIn(
+                        body,
+                        Math.max(
+                                generationStart(shard, tick),
+                                shards.layoutAt(tick).firstTick())),
+                parts.platform());
     }
 
     @Override
     public long generationStart(int shard, long tick) {
-        return shards.generations()
-                .of(shard)
-                .at(tick)
+        Generations view = shards.generations();
+        Layout layout = view.layouts(shards.founding()).at(tick);
+        return view.at(shard, tick)
                 .map(Generation::firstTick)
+                .map(first -> layout.copy() == Layout.Copy.WHOLE && first == layout.copiedFrom()
+                        ? 0
+                        : Math.max(first, layout.firstTick()))
                 .orElse(-1L);
     }
 
@@ -294,31 +327,30 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
-        return ask(PathQuestion.firstNotSilent(shard, from, closed), reader::read, PathQuestion::tickIn);
+        return PathQuestion.firstNotSilent(shard, from, closed)
+                .ask(reader::read, PathQuestion::tickIn, parts.platform());
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince) {
-        return ask(
-                PathQuestion.positions(shard, tick, PathQuestion.Kind.POSITIONS, namedSince),
-                reader::read,
-                PathQuestion::positionsIn);
+    public CompletableFuture<TickPositions> readTick(int slice, long tick, long namedSince) {
+        return sliceReads.read(founding(slice), tick, PathQuestion.Kind.POSITIONS, namedSince);
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
+    public CompletableFuture<TickPositions> readTickUnlessAway(int slice, long tick, long namedSince) {
         PathQuestion.Kind kind = priorityOfReading(tick) == Priority.LIVE
                 ? PathQuestion.Kind.NEWEST_POSITIONS
                 : PathQuestion.Kind.POSITIONS;
-        return ask(
-                PathQuestion.positions(shard, tick, kind, namedSince),
-                reader::readUnlessAway,
-                PathQuestion::positionsIn);
+        return sliceReads.readUnlessAway(founding(slice), tick, kind, namedSince);
     }
 
     @Override
-    public CompletableFuture<TickPositions> readPart(int shard, long tick) {
-        return partReads.read(shard, tick);
+    public CompletableFuture<TickPositions> readPart(int slice, long tick) {
+        return sliceReads.readPart(founding(slice), tick);
+    }
+
+    private Slice founding(int slice) {
+        return new Slice(slice, shards.founding());
     }
 
     @Override
@@ -328,7 +360,8 @@ public final class ShardedLog implements PositionLog {
 
     /** Counts a closed tick's paths, but for those of absent shards. It waits and fails like {@link #readPaths}. */
     public CompletableFuture<Census> census(long tick) {
-        List<CompletableFuture<byte[]>> reads = IntStream.range(0, shards.count())
+        List<CompletableFuture<byte[]>> reads = shards.layoutAt(tick)
+                .shards()
                 .mapToObj(shard ->
                         reader.readUnlessAway(new PathQuestion(shard, tick, PathQuestion.Kind.CENSUS, new byte[0])))
                 .toList();
@@ -341,18 +374,6 @@ public final class ShardedLog implements PositionLog {
                 Futures.all(counts).thenApplyAsync(Census::of, parts.platform().workers(Priority.LIVE));
         Futures.when(census, (_, _) -> reads.forEach(read -> read.cancel(false)));
         return census;
-    }
-
-    /** Cancelling the decoded answer ends the read. */
-    private <T> CompletableFuture<T> ask(
-            PathQuestion question,
-            Function<PathQuestion, CompletableFuture<byte[]>> start,
-            Function<byte[], T> decode) {
-        CompletableFuture<byte[]> read = start.apply(question);
-        CompletableFuture<T> decoded =
-                read.thenApplyAsync(decode, parts.platform().workers(question.priority()));
-        Futures.when(decoded, (_, _) -> read.cancel(false));
-        return decoded;
     }
 
     @Override
@@ -371,26 +392,26 @@ public final class ShardedLog implements PositionLog {
         return machine == null ? -1 : machine.table().sealed();
     }
 
-    /** The most vehicles that a replica on this server holds. */
-    public int fullestShard() {
-        return replicas.open().stream()
-                .mapToInt(machine -> machine.table().vehicleCount())
-                .max()
-                .orElse(0);
+    /** The most vehicles that a replica on this server holds, or would if it were one of the founding shards. */
+    public long fullestShard() {
+        return most(PositionTable::vehicleCount);
     }
 
     /** The same, without those that are no longer live. */
-    public int liveliestShard() {
-        return replicas.open().stream()
-                .mapToInt(machine -> machine.table().liveCount())
-                .max()
-                .orElse(0);
+    public long liveliestShard() {
+        return most(PositionTable::liveCount);
     }
 
-    /** The most vehicles whose room a replica's names take here. */
+    /** The same for the vehicles whose room a replica's names take. */
     public long roomOfNames() {
-        return replicas.open().stream()
-                .mapToLong(machine -> VehicleRoom.ofNames(machine.table().nameBytes()))
+        return most(table -> VehicleRoom.ofNames(table.nameBytes()));
+    }
+
+    private long most(ToLongFunction<PositionTable> count) {
+        return replicas.open().entrySet().stream()
+                .mapToLong(replica -> Math.ceilDiv(
+                        count.applyAsLong(replica.getValue().table()) * shards.countBeside(replica.getKey()),
+                        shards.founding()))
                 .max()
                 .orElse(0);
     }

@@ -1,10 +1,12 @@
 package io.tailwatch.log.forward;
 
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
-import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.Gathering;
 import io.tailwatch.log.shards.LogParts;
@@ -15,6 +17,7 @@ import io.tailwatch.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +30,16 @@ import java.util.stream.IntStream;
 public final class Forwarder {
     private record Held(long sender, Save save, CompletableFuture<Outcomes> outcomes) {}
 
+    private record Route(long sender, Layout layout) {}
+
     /** Small requests go first, so they get whatever a leader has to ration. */
     private static final Comparator<Held> ORDER = Comparator.comparing(
             Held::save, Comparator.comparingLong(Save::tick).thenComparingInt(Save::count));
 
     private final LogParts parts;
-    private final Splitter splitter;
+    /** By count of shards. */
+    private final Map<Integer, Splitter> splitters = new HashMap<>();
+
     private final WatermarkSender watermarks;
     private final IdleDetector idleDetector = new IdleDetector();
     private final ByGroup<LeaderCalls> leaders;
@@ -44,7 +51,7 @@ public final class Forwarder {
 
     public Forwarder(LogParts parts, ByGroup<LeaderCalls> leaders) {
         this.parts = parts;
-        splitter = new Splitter(parts.shards());
+
         watermarks = new WatermarkSender(parts);
         this.leaders = leaders;
         timely = new Holding(true);
@@ -110,17 +117,24 @@ public final class Forwarder {
         }
 
         private void send() {
+            Generations view = parts.shards().generations();
+            Layouts layouts = view.layouts(parts.shards().founding());
             held.take().stream()
                     .sorted(ORDER)
-                    .collect(Collectors.groupingBy(Held::sender, LinkedHashMap::new, Collectors.toList()))
-                    .forEach(this::send);
+                    .collect(Collectors.groupingBy(
+                            each -> new Route(each.sender, layouts.at(each.save.tick())),
+                            LinkedHashMap::new,
+                            Collectors.toList()))
+                    .forEach((route, round) -> send(view, route, round));
         }
 
-        private void send(long sender, List<Held> round) {
+        private void send(Generations view, Route route, List<Held> round) {
+            Splitter splitter = splitters.computeIfAbsent(route.layout.count(), Splitter::new);
             List<Save> saves = round.stream().map(Held::save).toList();
             List<List<PackedPositions>> batches = splitter.split(saves);
             var delivered = Futures.all(IntStream.range(0, batches.size())
-                    .mapToObj(shard -> deliver(shard, sender, batches.get(shard)))
+                    .mapToObj(
+                            index -> deliver(view, route.layout.firstShard() + index, route.sender, batches.get(index)))
                     .toList());
             parts.loop().then(delivered, ofBatches -> {
                 List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);
@@ -130,11 +144,12 @@ public final class Forwarder {
         }
 
         /** The batches are in order of tick, so those of one generation lie together. */
-        private CompletableFuture<List<Outcomes>> deliver(int shard, long sender, List<PackedPositions> batches) {
+        private CompletableFuture<List<Outcomes>> deliver(
+                Generations view, int shard, long sender, List<PackedPositions> batches) {
             Map<Integer, List<PackedPositions>> byGroup = new LinkedHashMap<>();
-            ShardLine line = parts.shards().generations().of(shard);
+
             batches.forEach(
-                    batch -> byGroup.computeIfAbsent(Shards.groupAt(shard, line, batch.tick()), _ -> new ArrayList<>())
+                    batch -> byGroup.computeIfAbsent(Shards.groupAt(view, shard, batch.tick()), _ -> new ArrayList<>())
                             .add(batch));
             var outcomes = new ArrayList<CompletableFuture<List<Outcomes>>>();
             byGroup.forEach((group, own) -> outcomes.add(

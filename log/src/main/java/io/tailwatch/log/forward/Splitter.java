@@ -1,9 +1,9 @@
 package io.tailwatch.log.forward;
 
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
-import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.VehicleNames;
 import java.nio.ByteBuffer;
@@ -18,19 +18,17 @@ final class Splitter {
     /** A batch ends once its names take this much, so that it fits in an entry. */
     private static final int NAME_BYTES = 1 << 20;
 
-    private final Shards shards;
     private final long[][] vehicles;
     private final long[][] points;
     private final VehicleNames.Builder[] names;
     private final int[] counts;
 
-    Splitter(Shards shards) {
-        this.shards = shards;
-        vehicles = new long[shards.count()][1];
-        points = new long[shards.count()][1];
-        names = new VehicleNames.Builder[shards.count()];
+    Splitter(int shards) {
+        vehicles = new long[shards][1];
+        points = new long[shards][1];
+        names = new VehicleNames.Builder[shards];
         Arrays.setAll(names, _ -> new VehicleNames.Builder());
-        counts = new int[shards.count()];
+        counts = new int[shards];
     }
 
     /** Each shard's batches. Neighbouring requests of one tick share them. */
@@ -63,7 +61,7 @@ final class Splitter {
         for (Save save : saves) {
             byte[] own = new byte[save.count()];
             for (int i = 0; i < own.length; i++) {
-                own[i] = save.isValid(i) ? codes[shards.of(save.vehicles()[i])].get() : 0;
+                own[i] = save.isValid(i) ? codes[ShardHash.shardOf(save.vehicles()[i], counts.length)].get() : 0;
             }
             outcomes.add(new Outcomes(own));
         }
@@ -82,7 +80,7 @@ final class Splitter {
         boolean named = !save.names().isEmpty();
         for (int i = 0; i < save.count(); i++) {
             if (save.isValid(i)) {
-                int shard = shards.of(save.vehicles()[i]);
+                int shard = ShardHash.shardOf(save.vehicles()[i], counts.length);
                 if (counts[shard] == vehicles[shard].length) {
                     makeRoom(shard, save.tick(), batches);
                 }

@@ -7,7 +7,6 @@ import io.tailwatch.log.shards.Shards;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 
 /**
  * Gives every leader a {@link Watermark} just before each close, for as long as positions reach this gateway near theirs. So the
@@ -41,7 +40,8 @@ final class WatermarkSender {
         due = false;
         var watermark = new Watermark(parts.peers().self(), tick, hasSenders.getAndSet(false));
         Shards shards = parts.shards();
-        IntStream.range(0, shards.count())
+        shards.layoutAt(tick)
+                .shards()
                 .map(shard -> shards.groupAt(shard, tick))
                 .filter(group -> group != Shards.FORGOTTEN)
                 .map(shards::leader)

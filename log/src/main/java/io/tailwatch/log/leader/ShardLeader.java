@@ -1,6 +1,7 @@
 package io.tailwatch.log.leader;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.VehicleRoom;
@@ -15,6 +16,7 @@ import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.log.shards.Gathering;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.TickTrace.Step;
@@ -77,6 +79,9 @@ public final class ShardLeader {
     /** The wall clock's tick when this lead began. */
     private long ledSinceTick = TickClock.NEVER;
 
+    /** While its layout is being filled: the newest tick that this server has saved all of. */
+    private long copied = -1;
+
     private long noticedClose = -1;
     private long noticedCloseNanos;
     private long sealFromNanos;
@@ -131,7 +136,8 @@ public final class ShardLeader {
 
     /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
     public boolean tendSeal(long closedByTheClock) {
-        long closed = sealable(closedByTheClock, parts.clock().lease());
+        Lease lease = parts.clock().lease();
+        long closed = whole(sealable(closedByTheClock, lease), lease);
         if (owesSeal(closed)) {
             decide();
         }
@@ -171,8 +177,9 @@ public final class ShardLeader {
         Lease lease = parts.clock().lease();
         // The time is read first: if the majority holds after that, the reading was the majority's.
         long closed = sealable(parts.clock().closed(), lease);
-        boolean sealing = owesSeal(closed);
-        List<Offer> offered = takeOffers(closed, sealing);
+        long sealThrough = whole(closed, lease);
+        boolean sealing = owesSeal(sealThrough);
+        List<Offer> offered = takeOffers(sealThrough, sealing);
         ShardMachine machine = parts.replicas().get(group);
         if (machine == null || !leading) {
             offered.forEach(offer -> offer.outcomes.complete(Outcomes.NOT_PROPOSED));
@@ -190,7 +197,7 @@ public final class ShardLeader {
             }
         }
         if (sealing) {
-            seal(closed, lease, table);
+            seal(sealThrough, lease, table);
         } else if (!pending.isEmpty()) {
             propose(sealed, table);
         }
@@ -260,6 +267,43 @@ public final class ShardLeader {
         }
         // Until the first tick is fixed, the lease reaches only the first ticks of 1970.
         return lease.fixedThrough() < 0 ? -1 : Math.min(closed, parts.clock().lastLeased(lease, group));
+    }
+
+    /** A new layout's shard seals no tick before it has all the copies up to that one. */
+    private long whole(long closed, Lease lease) {
+        return lease.generations()
+                .copyingInto(group)
+                .filter(layout -> copiedThrough(layout) < layout.firstTick() - 1)
+                .map(layout -> Math.min(closed, copiedThrough(layout)))
+                .orElse(closed);
+    }
+
+    /** For a shard of that layout, while that is being filled. */
+    public long copiedThrough(Layout layout) {
+        ShardMachine machine = parts.replicas().get(group);
+        return Math.max(
+                Math.max(copied, layout.copiedFrom() - 1),
+                machine == null ? -1 : machine.table().sealed());
+    }
+
+    /** Saves all of the tick after {@link #copiedThrough}, and says whether that worked. The old layout has admitted its vehicles. */
+    public CompletableFuture<Boolean> copy(long tick, List<PackedPositions> batches) {
+        ShardMachine machine = parts.replicas().get(group);
+        if (machine == null || !leading) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var outcomes = Futures.all(
+                batches.stream().map(batch -> add(batch, machine.table())).toList());
+        if (!pending.isEmpty()) {
+            propose(sealed, machine.table());
+        }
+        return outcomes.thenApply(all -> {
+            boolean isWhole = all.stream()
+                    .noneMatch(each ->
+                            each.any(code -> code != Outcome.ACCEPTED.code() && code != PositionTable.REPEATED));
+            copied = isWhole ? Math.max(copied, tick) : copied;
+            return isWhole;
+        });
     }
 
     /** Past the budget, senders keep the rest and try again. */

@@ -1,7 +1,5 @@
 package io.tailwatch.log.lease;
 
-import io.tailwatch.consensus.Groups;
-
 /**
  * What one view of the control log lets the shards take. A leader accepts or seals a tick only within it, so the control
  * log can give all later ticks to a new generation, or to another cluster, without a word from the old one.
@@ -16,17 +14,12 @@ public record Lease(long fixedThrough, Generations generations, Tenure tenure) {
     /** Wall clock: the last tick that a shard's group may accept or seal; -1 if this view does not have its generation. */
     public long lastTick(int group) {
         long ofTheCluster = Math.min(fixedThrough + TICKS, Math.min(tenure.lastTick(), tenure.grantedThrough()));
-        return Math.min(ofTheCluster, generations.of(Groups.shardOf(group)).lastTickOf(Groups.generationOf(group)));
+        return Math.min(ofTheCluster, generations.lastTickOf(group));
     }
 
     /** Wall clock: whether the tick is the group's own, and within its lease. */
     public boolean lets(int group, long tick) {
-        return tick <= lastTick(group)
-                && generations
-                        .of(Groups.shardOf(group))
-                        .at(tick)
-                        .filter(generation -> generation.number() == Groups.generationOf(group))
-                        .isPresent();
+        return tick <= lastTick(group) && generations.owns(group, tick);
     }
 
     /**
@@ -35,10 +28,6 @@ public record Lease(long fixedThrough, Generations generations, Tenure tenure) {
      */
     public boolean isWhole(long firstTick, long lastTick) {
         long from = Math.max(0, firstTick);
-        return tenure.vouchesFor(from, lastTick)
-                && generations.lines().values().stream()
-                        .allMatch(line -> line.at(lastTick)
-                                .filter(generation -> generation.firstTick() <= from)
-                                .isPresent());
+        return tenure.vouchesFor(from, lastTick) && generations.wholeFrom(lastTick) <= from;
     }
 }

@@ -74,6 +74,16 @@ public record ShardLine(List<Generation> generations, long leaseEnd) {
                 Stream.concat(generations.stream(), Stream.of(next)).toList(), EXTENDED);
     }
 
+    /** Without the ticks before that one, which its first generation had copied. */
+    ShardLine beginningAt(long tick) {
+        return new ShardLine(
+                generations.stream()
+                        .map(kept -> new Generation(
+                                kept.number(), Math.max(tick, kept.firstTick()), kept.namedAtTick(), kept.founders()))
+                        .toList(),
+                leaseEnd);
+    }
+
     /** Without the generations whose successor was named, and began, before that tick. */
     public ShardLine forgettingBefore(long tick) {
         int first = 0;

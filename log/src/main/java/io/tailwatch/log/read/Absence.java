@@ -1,5 +1,6 @@
 package io.tailwatch.log.read;
 
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
 import java.util.List;
@@ -22,12 +23,27 @@ public final class Absence {
     public void review() {
         boolean hasMajority = shards.liveness().hasMajority();
         List<Integer> leaderless = shards.generations()
-                .groups(shards.count())
+                .groups(shards.founding())
                 .filter(group -> hasMajority && (shards.leader(group) == Shards.NOBODY || !shards.canCommit(group)))
                 .boxed()
                 .toList();
         leaderlessSince.keySet().retainAll(leaderless);
         leaderless.forEach(group -> leaderlessSince.putIfAbsent(group, nanos.getAsLong()));
+    }
+
+    /** See {@code PositionLog.isAbsent}. A new shard seals nothing of its own while it lacks the last tick of an old one. */
+    public boolean isAbsent(int shard, long tick) {
+        int group = shards.groupAt(shard, tick);
+        if (group == Shards.FORGOTTEN || isAbsent(group)) {
+            return true;
+        }
+        Generations view = shards.generations();
+        return view.copyingInto(group)
+                .filter(layout -> view.layouts(shards.founding())
+                        .oldest()
+                        .shardsOf(layout.sliceOf(shard))
+                        .anyMatch(source -> isAbsent(view.newestGroup(source))))
+                .isPresent();
     }
 
     /** The manual clock waits for every shard. */

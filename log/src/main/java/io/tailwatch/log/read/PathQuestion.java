@@ -2,6 +2,7 @@ package io.tailwatch.log.read;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.Slice;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.model.wire.ByteReader;
@@ -11,9 +12,12 @@ import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.PathServer;
 import io.tailwatch.paths.handoff.PathServer.Purpose;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -47,13 +51,23 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     }
 
     public static PathQuestion positions(int shard, long tick) {
-        return positions(shard, tick, Kind.POSITIONS, PositionLog.WITHOUT_NAMES);
+        return positions(shard, tick, Kind.POSITIONS, PositionLog.WITHOUT_NAMES, Slice.ALL);
     }
 
     /** See {@link PositionLog#readTick}. */
-    public static PathQuestion positions(int shard, long tick, Kind kind, long namedSince) {
-        return new PathQuestion(
-                shard, tick, kind, new ByteWriter(0).unsigned(namedSince).toArray());
+    public static PathQuestion positions(int shard, long tick, Kind kind, long namedSince, Slice slice) {
+        var request =
+                new ByteWriter(16).unsigned(namedSince).unsigned(slice.index()).unsigned(slice.of());
+        return new PathQuestion(shard, tick, kind, request.toArray());
+    }
+
+    /** Cancelling the decoded answer ends the read. */
+    public <T> CompletableFuture<T> ask(
+            Function<PathQuestion, CompletableFuture<byte[]>> start, Function<byte[], T> decode, Platform platform) {
+        CompletableFuture<byte[]> read = start.apply(this);
+        CompletableFuture<T> decoded = read.thenApplyAsync(decode, platform.workers(priority()));
+        Futures.when(decoded, (_, _) -> read.cancel(false));
+        return decoded;
     }
 
     public static PathQuestion names(int shard, long tick, long[] vehicles) {
@@ -211,19 +225,22 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                         .unsigned(1)
                         .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
                         .toArray();
-            case POSITIONS, NEWEST_POSITIONS -> {
-                var out = new ByteWriter(13 * machine.table().vehicleCount())
-                        .unsigned(machine.leaptOver(tick) ? LEAPT : 1);
-                machine.table()
-                        .export(
-                                tick,
-                                namedSince(),
-                                PackedPositions.MAX_COUNT,
-                                (vehicles, points, names) -> PackedPositions.pack(
-                                                tick, vehicles, points, points.length, names)
-                                        .write(out));
-                yield out.toArray();
-            }
+            case POSITIONS, NEWEST_POSITIONS -> positionsFrom(machine);
         };
+    }
+
+    private byte[] positionsFrom(ShardMachine machine) {
+        var in = new ByteReader(request);
+        long namedSince = in.unsigned();
+        var slice = new Slice(in.unsignedInt(), in.unsignedInt());
+        var out = new ByteWriter(13 * machine.table().vehicleCount()).unsigned(machine.leaptOver(tick) ? LEAPT : 1);
+        machine.table().export(tick, namedSince, PackedPositions.MAX_COUNT, (vehicles, points, names) -> {
+            var own = new PositionLog.TickPositions(vehicles, points, false, names).within(slice);
+            if (own.points().length > 0) {
+                PackedPositions.pack(tick, own.vehicles(), own.points(), own.points().length, own.names())
+                        .write(out);
+            }
+        });
+        return out.toArray();
     }
 }

@@ -2,6 +2,7 @@ package io.tailwatch.log.read;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -60,7 +61,7 @@ public final class PathReader {
         // All shards answer at about the same time, so the last few are overdue.
         List<Read> live =
                 reads.stream().filter(read -> !read.question.isExport()).toList();
-        if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
+        if (live.size() <= Math.ceilDiv(shards.layouts().lasting().count(), 4)) {
             live.forEach(read -> read.asked.forEach(peers::suspect));
         }
     }
@@ -81,11 +82,18 @@ public final class PathReader {
         }
 
         void advance(boolean mayStartOver) {
-            int owner = shards.groupAt(question.shard(), question.tick());
+            Generations view = shards.generations();
+            if (question.shard()
+                    < view.layouts(shards.founding()).at(question.tick()).firstShard()) {
+                result.completeExceptionally(new PositionLog.MovedException(
+                        "tick " + question.tick() + " is no longer shard " + question.shard() + "'s"));
+                return;
+            }
+            int owner = Shards.groupAt(view, question.shard(), question.tick());
             if (owner == Shards.FORGOTTEN) {
                 result.completeExceptionally(new PositionLog.ExpiredException(
                         "tick " + question.tick() + " has left the log of shard " + question.shard(),
-                        lastClosedOfItsGeneration() + 1));
+                        lastClosedOfItsGeneration(view) + 1));
                 return;
             }
             if (owner != group) {
@@ -104,16 +112,18 @@ public final class PathReader {
             }
         }
 
-        private long lastClosedOfItsGeneration() {
-            return shards.generations().of(question.shard()).generations().stream()
+        private long lastClosedOfItsGeneration(Generations view) {
+            long ofLayout =
+                    Math.max(question.tick(), view.layouts(shards.founding()).lastTickOf(question.shard()));
+            return view.of(question.shard()).generations().stream()
                     .mapToLong(generation -> generation.firstTick() - 1)
                     .filter(last -> last >= question.tick())
-                    .reduce(shards.clock().closed(), Math::min);
+                    .reduce(Math.min(ofLayout, shards.clock().closed()), Math::min);
         }
 
         /** A generation that has been succeeded may never return, and no line in {@code problems} would explain the wait. */
         private boolean exportsFromLostGeneration() {
-            return question.isExport() && group != shards.generations().newestGroup(question.shard());
+            return question.isExport() && shards.generations().hasSuccessor(group);
         }
 
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
@@ -139,7 +149,7 @@ public final class PathReader {
             if ((!waits || exportsFromLostGeneration())
                     && absence.isAbsent(group)
                     && question.tick() <= shards.clock().closed()) {
-                long last = lastClosedOfItsGeneration();
+                long last = lastClosedOfItsGeneration(shards.generations());
                 result.completeExceptionally(new PositionLog.AwayException(
                         "ticks %d to %d cannot be read while %s has no leader"
                                 .formatted(question.tick(), last, Groups.name(group)),
@@ -161,7 +171,8 @@ public final class PathReader {
         private void hear(int askedGroup, int server, PathAnswer answer) {
             switch (answer.kind()) {
                 case BODY -> result.complete(answer.body());
-                case EXPIRED -> result.completeExceptionally(answer.expiry(lastClosedOfItsGeneration()));
+                case EXPIRED ->
+                    result.completeExceptionally(answer.expiry(lastClosedOfItsGeneration(shards.generations())));
                 case OPEN, ELSEWHERE ->
                     loop.execute(() -> {
                         if (askedGroup != group) {

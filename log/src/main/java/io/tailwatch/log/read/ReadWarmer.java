@@ -11,8 +11,9 @@ import io.tailwatch.paths.handoff.PathServer;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Drain;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ public final class ReadWarmer {
     private final LongSupplier searched;
 
     /** By shard, the last tick that this was begun for. */
-    private final long[] tended;
+    private final Map<Integer, Long> tended = new HashMap<>();
 
     private final BitSet busy = new BitSet();
 
@@ -40,16 +41,12 @@ public final class ReadWarmer {
         this.searched = searched;
         relay = new KeyRelay(parts, window);
         workers = new LentWorkers(parts.platform());
-        tended = new long[parts.shards().count()];
-        Arrays.fill(tended, -1);
     }
 
     /** Every few milliseconds. */
     public void tend() {
-        for (int shard = 0; shard < tended.length && !parts.clock().manual(); shard++) {
-            if (!busy.get(shard)) {
-                tend(shard);
-            }
+        if (!parts.clock().manual()) {
+            currentShards().filter(shard -> !busy.get(shard)).forEach(this::tend);
         }
     }
 
@@ -57,10 +54,10 @@ public final class ReadWarmer {
         int group = currentGroup(shard);
         ShardMachine machine = parts.replicas().get(group);
         long sealed = machine == null ? -1 : machine.table().sealed();
-        if (machine == null || sealed <= tended[shard] || !hasTime(sealed)) {
+        if (machine == null || sealed <= tended.getOrDefault(shard, -1L) || !hasTime(sealed)) {
             return;
         }
-        tended[shard] = sealed;
+        tended.put(shard, sealed);
         busy.set(shard);
         CompletableFuture<Void> keyed = CompletableFuture.completedFuture(null);
         for (long epoch = window.epochOf(sealed); epoch <= window.newestKeyedEpoch(sealed); epoch += window.period()) {
@@ -117,7 +114,12 @@ public final class ReadWarmer {
         int leader = shards.leader(group);
         return leader == Shards.NOBODY
                 || Drain.of(shards.liveness(), leader).givesUp(Drain.Work.LEADS)
-                || IntStream.range(0, shards.count()).map(this::currentGroup).noneMatch(this::leads);
+                || currentShards().map(this::currentGroup).noneMatch(this::leads);
+    }
+
+    /** With those that are being filled, so that their first tick finds its keys. */
+    private IntStream currentShards() {
+        return parts.shards().layouts().currentShards();
     }
 
     private int currentGroup(int shard) {

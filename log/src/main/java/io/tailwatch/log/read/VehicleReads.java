@@ -2,6 +2,8 @@ package io.tailwatch.log.read;
 
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.leader.ShardLeader;
+import io.tailwatch.log.lease.Layouts;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.log.shards.ByGroup;
@@ -17,6 +19,8 @@ import io.tailwatch.transport.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,21 +70,27 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
     private CompletableFuture<List<PositionLog.Saved>> askEachGeneration(long vehicle, String name) {
         TickClock clock = parts.clock();
         Shards shards = parts.shards();
-        int shard = shards.of(vehicle);
+        Lease view = clock.lease();
+        Layouts layouts = view.generations().layouts(shards.founding());
+        LongToIntFunction groupAt =
+                tick -> Shards.groupAt(view.generations(), layouts.at(tick).shardOf(vehicle), tick);
         long first = Math.max(0, clock.closed() - window + 1);
         long last = clock.manual()
                 ? first
                 : clock.schedule().tickAt(parts.liveness().nowMillis()) + Schedule.MAX_TICKS_AHEAD;
         // Past the lease, a generation that this view does not show may have taken positions.
-        if (!clock.manual() && !clock.isLeased(clock.lease(), shards.groupAt(shard, last), last)) {
+        if (!clock.manual() && !clock.isLeased(view, groupAt.applyAsInt(last), last)) {
             return CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no lease"));
         }
         return Futures.all(LongStream.rangeClosed(first, last)
-                        .mapToInt(tick -> shards.groupAt(shard, tick))
+                        .mapToInt(groupAt)
                         .distinct()
-                        .mapToObj(group -> call(group, vehicle, name))
+                        // A new layout's shard also has copies of the old one's ticks.
+                        .mapToObj(group -> call(group, vehicle, name)
+                                .thenApply(reply ->
+                                        savedIn(reply, tick -> tick >= first && groupAt.applyAsInt(tick) == group)))
                         .toList())
-                .thenApply(replies -> savedFrom(first, replies));
+                .thenApply(replies -> replies.stream().flatMap(List::stream).toList());
     }
 
     private CompletableFuture<byte[]> call(int group, long vehicle, String name) {
@@ -98,14 +108,12 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         return parts.peers().call(leader, Topic.READ_VEHICLE, request, Rounds.PATIENCE);
     }
 
-    private static List<PositionLog.Saved> savedFrom(long first, List<byte[]> replies) {
+    private static List<PositionLog.Saved> savedIn(byte[] reply, LongPredicate isWanted) {
         var saved = new ArrayList<PositionLog.Saved>();
-        for (byte[] reply : replies) {
-            for (var in = new ByteReader(reply); in.hasMore(); ) {
-                saved.add(new PositionLog.Saved(in.unsigned(), in.unsigned()));
-            }
+        for (var in = new ByteReader(reply); in.hasMore(); ) {
+            saved.add(new PositionLog.Saved(in.unsigned(), in.unsigned()));
         }
-        saved.removeIf(position -> position.tick() < first);
+        saved.removeIf(position -> !isWanted.test(position.tick()));
         return saved;
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.log.replica;
 
-import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,9 @@ public final class LocalReplicas {
         return machine == null || machine.isClosed() ? null : machine;
     }
 
-    /** Also lets go of the machines that have been closed. */
-    public Collection<ShardMachine> open() {
+    /** By group. Also lets go of the machines that have been closed. */
+    public Map<Integer, ShardMachine> open() {
         byGroup.values().removeIf(ShardMachine::isClosed);
-        return byGroup.values();
+        return byGroup;
     }
 }

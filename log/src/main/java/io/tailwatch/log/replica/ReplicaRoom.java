@@ -29,12 +29,12 @@ public final class ReplicaRoom {
 
     private final long heapBytes;
     private final LongSupplier nanos;
-    private final IntPredicate hasSuccessor;
+    private final IntPredicate isDispensable;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private final Map<Integer, Long> lackedAt = new ConcurrentSkipListMap<>();
 
-    public ReplicaRoom(long heapBytes, LongSupplier nanos, IntPredicate hasSuccessor) {
-        this.hasSuccessor = group -> group == SPARE || hasSuccessor.test(group);
+    public ReplicaRoom(long heapBytes, LongSupplier nanos, IntPredicate isDispensable) {
+        this.isDispensable = group -> group == SPARE || isDispensable.test(group);
         this.heapBytes = heapBytes;
         this.nanos = nanos;
     }
@@ -63,7 +63,7 @@ public final class ReplicaRoom {
 
     public Stream<String> problems() {
         return lackedAt.keySet().stream()
-                .filter(group -> hasLacked(group) && !hasSuccessor.test(group))
+                .filter(group -> hasLacked(group) && !isDispensable.test(group))
                 .map(group -> Groups.name(group) + " is not served here, since " + lack()
                         + ": raise -Xmx in TAILWATCH_JAVA_OPTS. Its files are kept");
     }
@@ -91,9 +91,9 @@ public final class ReplicaRoom {
         return true;
     }
 
-    /** A generation that has been succeeded serves only the past, so it gives way first. */
-    private boolean holdsWithoutThePast(long most) {
-        inUse().filter(share -> share.taken > 0 && hasSuccessor.test(share.group))
+    /** Those that no open tick needs give way first. */
+    private boolean holdsWithoutTheDispensable(long most) {
+        inUse().filter(share -> share.taken > 0 && isDispensable.test(share.group))
                 .toList()
                 .forEach(Share::refuse);
         return holds(most);
@@ -134,7 +134,7 @@ public final class ReplicaRoom {
             if (group == SPARE || hasLacked(group)) {
                 return holds(most - most / 8);
             }
-            return holds(most) || holdsWithoutThePast(most) || (refusal == null && pushOutTheLargestFor(this));
+            return holds(most) || holdsWithoutTheDispensable(most) || (refusal == null && pushOutTheLargestFor(this));
         }
 
         /** Once it has lacked room, for good. Of this class, so that its files are not blamed. Only the JVM's own ends the process. */

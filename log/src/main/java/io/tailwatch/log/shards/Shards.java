@@ -1,31 +1,44 @@
 package io.tailwatch.log.shards;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.log.ShardHash;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.lease.Generations;
-import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
 
-/** Which shard a vehicle belongs to, which group has a shard's tick by this server's view, and which servers to ask for it. */
-public record Shards(int count, Groups groups, Liveness liveness, TickClock clock) {
+/**
+ * Which shards have a tick by this server's view, which group of each, and which servers to ask for it.
+ *
+ * @param founding the count of shards that the cluster was founded with
+ */
+public record Shards(int founding, Groups groups, Liveness liveness, TickClock clock) {
     public static final int NOBODY = -1;
 
     /** In place of the group of a generation that has been forgotten. */
     public static final int FORGOTTEN = -1;
 
-    public int of(long vehicle) {
-        return ShardHash.shardOf(vehicle, count);
+    public Layouts layouts() {
+        return generations().layouts(founding);
+    }
+
+    public Layout layoutAt(long tick) {
+        return layouts().at(tick);
+    }
+
+    /** How many shards the group's layout has. */
+    public int countBeside(int group) {
+        return layouts().of(Groups.shardOf(group)).map(Layout::count).orElse(founding);
     }
 
     /** The group that has the tick, or {@link #FORGOTTEN}. */
     public int groupAt(int shard, long tick) {
-        return groupAt(shard, generations().of(shard), tick);
+        return groupAt(generations(), shard, tick);
     }
 
-    public static int groupAt(int shard, ShardLine line, long tick) {
-        return line.at(tick)
+    public static int groupAt(Generations view, int shard, long tick) {
+        return view.at(shard, tick)
                 .map(generation -> Groups.of(shard, generation.number()))
                 .orElse(FORGOTTEN);
     }

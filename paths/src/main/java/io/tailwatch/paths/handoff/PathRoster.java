@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +45,13 @@ public final class PathRoster {
 
     private final Window window;
     private final int server;
-    private final ShardRoster[] shards;
+    private ShardRoster[] shards;
 
     /** By shard. None for one that has not been loaded, or was left out of the last load. All are of one tick. */
-    private final @Nullable Share[] held;
+    private @Nullable Share[] held;
 
     /** By shard, the tick of the view that it was last asked for ahead of time. */
-    private final long[] fetchedFor;
+    private long[] fetchedFor;
 
     private OptionalLong heldTick = OptionalLong.empty();
     private long migrated;
@@ -80,6 +81,41 @@ public final class PathRoster {
     /** The request for a shard. The wanted tick is the held one or one {@link #MOST_STEPS} later at most; any tick, for a new roster. */
     public byte[] request(int shard, RegionView want) {
         return loading(shard, want).encode();
+    }
+
+    /** The request for every shard of the next {@link #reshard}. */
+    public byte[] requestAfterResharding(RegionView want) {
+        return (isUniform()
+                        ? loading(0, want)
+                        : checked(want, null, new Share(want.tick(), Ranges.of(want, server), null)))
+                .encode();
+    }
+
+    /** Whether it holds the same share of every shard, and so of any other division of the vehicles. */
+    public boolean isUniform() {
+        Share first = held[0];
+        return first != null
+                && IntStream.range(0, held.length)
+                        .allMatch(shard -> first.equals(held[shard])
+                                && (first.coming() == null || fetchedFor[shard] == fetchedFor[0]));
+    }
+
+    /** Deals what it holds to so many new shards. It must be {@link #isUniform uniform}, or have released every shard. */
+    public void reshard(int count, LongToIntFunction shardOf) {
+        if (!isUniform() && Arrays.stream(held).anyMatch(Objects::nonNull)) {
+            throw new IllegalStateException("the shares that are held differ");
+        }
+        Share share = held[0];
+        long fetched = fetchedFor[0];
+        shards = ShardRoster.deal(shards, count, shardOf);
+        held = new Share[count];
+        Arrays.fill(held, share);
+        fetchedFor = new long[count];
+        Arrays.fill(fetchedFor, fetched);
+    }
+
+    public int shardCount() {
+        return shards.length;
     }
 
     /**

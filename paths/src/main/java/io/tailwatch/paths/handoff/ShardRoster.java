@@ -1,10 +1,12 @@
 package io.tailwatch.paths.handoff;
 
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /** The paths that a region holds from one shard, in order of vehicle id. One thread at a time. */
 final class ShardRoster {
@@ -19,6 +21,33 @@ final class ShardRoster {
 
     ShardRoster(int windowSize) {
         this.windowSize = windowSize;
+    }
+
+    /** The same paths in so many rosters. */
+    static ShardRoster[] deal(ShardRoster[] old, int rosters, LongToIntFunction rosterOf) {
+        long[] vehicles = Arrays.stream(old)
+                .flatMapToLong(each -> Arrays.stream(each.vehicles, 0, each.count))
+                .toArray();
+        int[] slots = Arrays.stream(old)
+                .flatMapToInt(each -> Arrays.stream(each.sinkSlots, 0, each.count))
+                .toArray();
+        RadixSort.sort(vehicles, slots);
+        ShardRoster[] dealt = new ShardRoster[rosters];
+        Arrays.setAll(dealt, _ -> new ShardRoster(old[0].windowSize));
+        for (int i = 0; i < vehicles.length; i++) {
+            dealt[rosterOf.applyAsInt(vehicles[i])].addLast(vehicles[i], slots[i]);
+        }
+        return dealt;
+    }
+
+    private void addLast(long vehicle, int sinkSlot) {
+        if (count == vehicles.length) {
+            vehicles = Arrays.copyOf(vehicles, count + count / 4 + 16);
+            sinkSlots = Arrays.copyOf(sinkSlots, vehicles.length);
+        }
+        vehicles[count] = vehicle;
+        sinkSlots[count++] = sinkSlot;
+        idDigest += PathReply.digestOf(vehicle);
     }
 
     int count() {

@@ -20,8 +20,10 @@ final class InheritedPathReads {
         this.log = log;
     }
 
-    void ask(InheritedPaths inheritance, int mostPaths) {
-        asked.put(inheritance, log.readPaths(inheritance.shard(), inheritance.tick(), inheritance.request(mostPaths)));
+    void ask(int firstShard, InheritedPaths inheritance, int mostPaths) {
+        asked.put(
+                inheritance,
+                log.readPaths(firstShard + inheritance.shard(), inheritance.tick(), inheritance.request(mostPaths)));
     }
 
     /** The replies that have come by that tick, as far as there is room for their paths. */

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.PathCount;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 final class RegionInput {
     private static final Logger LOG = LoggerFactory.getLogger(RegionInput.class);
 
-    private record Read(long tick, ShardReads shards, BiConsumer<Map<Integer, byte[]>, Workers> loader) {}
+    private record Read(
+            long tick, Layout layout, ShardReads shards, BiConsumer<Map<Integer, byte[]>, Workers> loader) {}
 
     /** What the replies come to, beside the region's room. */
     enum Fit {
@@ -48,7 +50,9 @@ final class RegionInput {
     private final AbsentShards absentShards;
     private final InheritedPathReads inheritedReads;
     private final Runnable onReplies;
-    private final List<Integer> allShards;
+    /** Of the paths that the region holds. The region knows a shard by its index in that. */
+    private Layout layout;
+
     private @Nullable Region region;
     private @Nullable Read read;
     private volatile boolean misfit;
@@ -62,16 +66,13 @@ final class RegionInput {
         this.onReplies = () -> loop.execute(onReplies);
         absentShards = new AbsentShards(parts.log(), this.onReplies);
         inheritedReads = new InheritedPathReads(parts.log());
-        allShards = IntStream.range(0, parts.config().shards()).boxed().toList();
+        layout = Layout.founding(parts.config().shards());
     }
 
     Region region() {
         if (region == null) {
             region = new Region(
-                    parts.roads(),
-                    parts.window(),
-                    parts.config().shards(),
-                    parts.peers().self());
+                    parts.roads(), parts.window(), layout.count(), parts.peers().self());
         }
         return region;
     }
@@ -90,7 +91,7 @@ final class RegionInput {
     void read(RegionView want) {
         mark(Step.START, want);
         region().takeInheritedPaths(want.map())
-                .forEach(inheritance -> inheritedReads.ask(inheritance, usualArrivals()));
+                .forEach(inheritance -> inheritedReads.ask(layout.firstShard(), inheritance, usualArrivals()));
         read(want, crowded ? 0 : usualArrivals());
     }
 
@@ -107,26 +108,37 @@ final class RegionInput {
     }
 
     private int usualArrivals() {
-        return Math.clamp(
-                UNEVEN_SHARDS * parts.pathRoom().getAsLong() / parts.config().shards(), 0, Integer.MAX_VALUE);
+        return Math.clamp(UNEVEN_SHARDS * parts.pathRoom().getAsLong() / layout.count(), 0, Integer.MAX_VALUE);
     }
 
     private void read(RegionView want, int arrivalsPerShard) {
         Region holder = region();
         holder.allowEachShard(arrivalsPerShard);
         if (holder.holds(want)) {
-            start(want.tick(), List.of(), shard -> holder.request(shard, want), () -> false, (_, _) -> {});
-        } else {
-            start(want.tick(), allShards, shard -> holder.request(shard, want), () -> false, (replies, workers) -> {
-                holder.load(
-                        want,
-                        allShards.stream()
-                                .map(shard -> replies.getOrDefault(shard, PathRoster.LEFT_OUT))
-                                .toArray(byte[][]::new),
-                        workers);
-                mark(Step.LOAD, want);
-            });
+            start(want.tick(), layout, List.of(), shard -> holder.request(shard, want), () -> false, (_, _) -> {});
+            return;
         }
+        Layout wanted = parts.layoutAt(want.tick());
+        boolean reshards = isNew(wanted);
+        List<Integer> allShards = IntStream.range(0, wanted.count()).boxed().toList();
+        IntFunction<byte[]> requestOf =
+                shard -> reshards ? holder.requestAfterResharding(want) : holder.request(shard, want);
+        start(want.tick(), wanted, allShards, requestOf, () -> false, (replies, workers) -> {
+            if (reshards) {
+                holder.reshard(wanted.count());
+            }
+            holder.load(
+                    want,
+                    allShards.stream()
+                            .map(shard -> replies.getOrDefault(shard, PathRoster.LEFT_OUT))
+                            .toArray(byte[][]::new),
+                    workers);
+            mark(Step.LOAD, want);
+        });
+    }
+
+    private boolean isNew(Layout other) {
+        return other.firstShard() != layout.firstShard();
     }
 
     /** Asks for those paths of a later view that are due to be fetched, if any. A slow shard must not cost every region its plan, so it is left for a later pause while there is one. */
@@ -140,6 +152,7 @@ final class RegionInput {
         }
         start(
                 heldTick,
+                layout,
                 requests.keySet(),
                 shard -> Objects.requireNonNull(requests.get(shard)),
                 () -> later.tick() > heldTick + 1 && parts.clock().millisSinceClose(heldTick) > fetchEndMillis,
@@ -148,6 +161,7 @@ final class RegionInput {
 
     private void start(
             long tick,
+            Layout of,
             Collection<Integer> shards,
             IntFunction<byte[]> requestOf,
             BooleanSupplier isOverdue,
@@ -155,17 +169,18 @@ final class RegionInput {
         cancel();
         var reads = new ShardReads(
                 shards,
-                shard -> parts.log().readPaths(shard, tick, requestOf.apply(shard)),
-                shard ->
-                        absentShards.includes(shard, tick) || hasNewGeneration(shard, tick) || isOverdue.getAsBoolean(),
+                shard -> parts.log().readPaths(of.firstShard() + shard, tick, requestOf.apply(shard)),
+                shard -> absentShards.includes(of.firstShard() + shard, tick)
+                        || hasNewGeneration(of, shard, tick)
+                        || isOverdue.getAsBoolean(),
                 onReplies);
-        read = new Read(tick, reads, loader);
+        read = new Read(tick, of, reads, loader);
     }
 
     /** It knows nothing of the paths that the last one gave. So one load drops those, and the next reads it from nothing. */
-    private boolean hasNewGeneration(int shard, long tick) {
-        ShardLine line = parts.control().clusterState().generations().of(shard);
-        return region().heldTickOf(shard).stream()
+    private boolean hasNewGeneration(Layout of, int shard, long tick) {
+        ShardLine line = parts.control().clusterState().generations().of(of.firstShard() + shard);
+        return region().heldTickOf(isNew(of) ? 0 : shard).stream()
                 .anyMatch(held -> !line.at(held).equals(line.at(tick)));
     }
 
@@ -206,6 +221,10 @@ final class RegionInput {
         Map<Integer, byte[]> replies = done.shards.replies();
         read = null;
         Region holder = region();
+        if (isNew(done.layout)) {
+            layout = done.layout;
+            inheritedReads.cancel();
+        }
         Map<InheritedPaths, byte[]> inherited = inheritedReads.take(
                 done.tick,
                 paths -> holder.slotsWith(paths + PathCount.of(replies.values()).arrivals())

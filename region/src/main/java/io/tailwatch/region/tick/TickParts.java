@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
@@ -38,6 +39,10 @@ public record TickParts(
         return new Window(config.window());
     }
 
+    Layout layoutAt(long tick) {
+        return log.layoutAt(tick, config.shards());
+    }
+
     /** The ticks for which, by the control log as it is known now, the shards have every position that a path can need. */
     LongPredicate wholeTicks() {
         return wholeTicks(Measure.SAME_TICK);
@@ -49,7 +54,7 @@ public record TickParts(
         return tick -> lease.isWhole(measure.oldestNeededBy(tick, config.window()), tick);
     }
 
-    /** Asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */
+    /** Manual clock, which never reshards: asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */
     <T> CompletableFuture<List<T>> askShards(IntFunction<CompletableFuture<T>> question) {
         List<CompletableFuture<T>> asked =
                 IntStream.range(0, config.shards()).mapToObj(question).toList();

@@ -11,6 +11,7 @@ import io.tailwatch.control.QueryLimit;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
@@ -215,9 +216,7 @@ public final class Follower {
 
     /** Of the ticks that the next result would be made from. */
     static long wholeFrom(Lease lease) {
-        return lease.generations().lines().values().stream()
-                .mapToLong(line -> line.newest().firstTick())
-                .reduce(lease.tenure().knownFrom(), Math::max);
+        return Math.max(lease.tenure().knownFrom(), lease.generations().wholeFrom(TickClock.NEVER));
     }
 
     /** Null until the other cluster has answered. */

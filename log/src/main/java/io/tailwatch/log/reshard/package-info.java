@@ -1,0 +1,5 @@
+/** Filling a new layout's shards from the old one's. */
+@NullMarked
+package io.tailwatch.log.reshard;
+
+import org.jspecify.annotations.NullMarked;
