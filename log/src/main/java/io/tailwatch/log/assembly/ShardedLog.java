@@ -393,13 +393,13 @@ public final class ShardedLog implements PositionLog {
     }
 
     /** The most vehicles that a replica on this server holds, or would if it were one of the founding shards. */
-    public long fullestShard() {
-        return most(PositionTable::vehicleCount);
+    public int fullestShard() {
+        return Math.toIntExact(most(PositionTable::vehicleCount));
     }
 
     /** The same, without those that are no longer live. */
-    public long liveliestShard() {
-        return most(PositionTable::liveCount);
+    public int liveliestShard() {
+        return Math.toIntExact(most(PositionTable::liveCount));
     }
 
     /** The same for the vehicles whose room a replica's names take. */

@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.log.batch.Outcomes;
-import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
@@ -185,12 +185,11 @@ class SavingFaultsTest {
         cluster.advance(6000);
 
         assertThat(pool.slowestMillis).isLessThan(150);
-        var shards =
-                new Shards(10, cluster.servers.getFirst(), cluster.servers.getFirst(), cluster.servers.get(0).clock);
+
         for (Sender.Sent sent : pool.sent) {
             assertThat(Town.outcomes(sent.outcomes().resultNow()))
                     .isEqualTo(LongStream.of(sent.vehicles())
-                            .mapToObj(vehicle -> shards.of(vehicle) == 3 ? UNAVAILABLE : ACCEPTED)
+                            .mapToObj(vehicle -> ShardHash.shardOf(vehicle, 10) == 3 ? UNAVAILABLE : ACCEPTED)
                             .toList());
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine.Checkpoint;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.Slice;
 import io.tailwatch.log.assembly.Town;
 import io.tailwatch.log.batch.Entry;
 import io.tailwatch.log.batch.NumberedPositions;
@@ -228,8 +229,8 @@ class ReplicaNamesTest {
                     since = next;
                     known.clear();
                 }
-                PositionLog.TickPositions read =
-                        PathQuestion.positionsIn(PathQuestion.positions(0, next, PathQuestion.Kind.POSITIONS, since)
+                PositionLog.TickPositions read = PathQuestion.positionsIn(
+                        PathQuestion.positions(0, next, PathQuestion.Kind.POSITIONS, since, Slice.ALL)
                                 .answerFrom(replica)
                                 .body());
                 for (int i = 0; i < read.vehicles().length; i++) {
