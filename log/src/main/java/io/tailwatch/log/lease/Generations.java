@@ -139,7 +139,7 @@ public record Generations(
         return new Generations(changed, resharded);
     }
 
-    /** @param founders of each new shard */
+    /** Takes the founders of each new shard. */
     public Generations beginningToReshard(int founding, int firstShard, List<List<Run>> founders, long fixedThrough) {
         Layouts next = layouts(founding).beginning(firstShard, founders.size(), fixedThrough);
         if (next.equals(layouts(founding))) {
