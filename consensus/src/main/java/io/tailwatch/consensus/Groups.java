@@ -58,6 +58,17 @@ public interface Groups {
      */
     CompletableFuture<byte[]> propose(int group, byte[] entry);
 
+    /** The same for an entry that the followers wait for. They hear of its commit at once, and not with the next entry. */
+    default CompletableFuture<byte[]> proposeAwaited(int group, byte[] entry) {
+        return propose(group, entry);
+    }
+
+    /**
+     * Says that the replica here waits for an entry which is overdue, and must be repeated every few milliseconds while it
+     * does. If the leader has stalled, it is replaced. Never waits.
+     */
+    default void hurry(int group) {}
+
     /** Whether this server leads the group and has applied all that earlier leaders committed. */
     boolean leads(int group);
 
@@ -78,9 +89,9 @@ public interface Groups {
     /** The best guess at the servers with a caught-up replica of the group, known on every server. */
     List<Integer> replicas(int group);
 
-    /** How many a shard should have, if there are so many servers. */
-    default int wantedReplicas() {
-        return ClusterConfig.USUAL_REPLICAS;
+    /** The best guess at how many replicas a commit needs. */
+    default int majority(int group) {
+        return ClusterConfig.USUAL_REPLICAS / 2 + 1;
     }
 
     /** Whether more than half of the group's voters are up or stand aside, as far as this server knows. */

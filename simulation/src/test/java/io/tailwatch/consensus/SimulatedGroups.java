@@ -125,6 +125,13 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public void hurry(int group) {
+        if (hosts(group)) {
+            consensus.groups.get(group).hurry();
+        }
+    }
+
+    @Override
     public boolean leads(int group) {
         Reign reign = reigns.get(group);
         return reign != null && reign.isEstablished();
@@ -187,8 +194,8 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
-    public int wantedReplicas() {
-        return placement.replicas();
+    public int majority(int group) {
+        return directory.majority(group);
     }
 
     @Override
