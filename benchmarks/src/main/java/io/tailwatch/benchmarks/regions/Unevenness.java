@@ -22,7 +22,10 @@ final class Unevenness {
     String describe(int from, int to) {
         return "in a tick %s, after the close %s, over its epoch %s, with level epochs %s"
                 .formatted(
-                        spread(from, to, tick -> ratio(server -> tallies.get(tick).nanos(server))),
+                        spread(
+                                from,
+                                to,
+                                tick -> ratio(server -> tallies.get(tick).nanos(server))),
                         spread(from, to, tick -> ratio(server -> (double) tallies.get(tick).urgentNanos[server])),
                         spread(from, to, tick -> ratio(server -> epochNanos(server, tick))),
                         spread(

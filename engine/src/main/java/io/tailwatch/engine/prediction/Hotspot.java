@@ -6,7 +6,6 @@ import io.tailwatch.engine.store.Rider;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -36,9 +35,6 @@ final class Hotspot {
 
     /** At least so many are added between two looks at its size. */
     private static final int ADDED_TOGETHER = 32;
-
-    /** A path is <em>packed</em> on an edge with so many. */
-    private static final int PATHS_AN_EDGE = 24;
 
     /** The members are numbered anew when one in so many has been removed. */
     private static final int MEMBERS_PER_GAP = 4;
@@ -73,6 +69,7 @@ final class Hotspot {
     private long generation;
     private volatile long bytes;
     private volatile long tallyNanos;
+    private volatile long rowNanos;
 
     Hotspot(RoadIndex index, PathStore paths, MemoryBudget budget) {
         this.index = index;
@@ -154,40 +151,22 @@ final class Hotspot {
         }
     }
 
-    /**
-     * Makes members of the paths of some {@link SlotKeys} that are among the members, and of those that are packed if there are at least
-     * so many. A bystander would be work for every tally, and its roads would bring others. Says whether there are new members.
-     */
-    boolean enlistPacked(long[] keys, int count, int least) {
-        if (count < (isEmpty() ? least : FEW_NEWCOMERS)) {
+    /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
+    boolean enlistPacked(long[] keys, int count, int leastFounders) {
+        if (count < (isEmpty() ? leastFounders : FEW_NEWCOMERS)) {
             return false;
         }
-        IntArrayList packed = new IntArrayList();
-        if (read(() -> listPacked(keys, count, least, packed)) < FEW_NEWCOMERS) {
-            return false;
+        IntArrayList packed = IntArrayList.toList(
+                Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds));
+        boolean enough = read(() -> {
+                    PackedPaths.keep(packed, paths, this::isAmongMembers, leastFounders);
+                    return packed.size();
+                })
+                >= FEW_NEWCOMERS;
+        if (enough) {
+            enlist(packed);
         }
-        enlist(packed);
-        return true;
-    }
-
-    /** It goes by the middle of the window, which is on the spot both while a hotspot forms and while it breaks up. */
-    private int listPacked(long[] keys, int count, int least, IntArrayList packed) {
-        int[] listed = new int[count];
-        Arrays.setAll(listed, i -> SlotKeys.slot(keys[i]));
-        long[] points = new long[count];
-        paths.points(listed, count, window / 2, points);
-        Int2IntOpenHashMap sharing = new Int2IntOpenHashMap();
-        for (int i = 0; count >= least && i < count; i++) {
-            sharing.addTo(Point.edge(points[i]), 1);
-        }
-        boolean founds = sharing.values().intStream().filter(n -> n >= PATHS_AN_EDGE).sum() >= Math.max(least, count / 2);
-        for (int i = 0; i < count; i++) {
-            boolean isPacked = founds && sharing.get(Point.edge(points[i])) >= PATHS_AN_EDGE;
-            if ((isPacked || isAmongMembers(points[i], window / 2)) && paths.holds(listed[i])) {
-                packed.add(listed[i]);
-            }
-        }
-        return packed.size();
+        return enough;
     }
 
     private boolean isAmongMembers(long point, int indexInWindow) {
@@ -203,7 +182,8 @@ final class Hotspot {
         }
         long[] points = new long[window];
         rider.copy(0, window, points, 0);
-        return (double) read(() -> isAmongMembers(points[window / 2], window / 2) ? ticksAmongMembers(points) : 0) / window;
+        return (double) read(() -> isAmongMembers(points[window / 2], window / 2) ? ticksAmongMembers(points) : 0)
+                / window;
     }
 
     private int ticksAmongMembers(long[] points) {
@@ -218,8 +198,10 @@ final class Hotspot {
     void enlist(IntArrayList some) {
         long stamp = lock.writeLock();
         try {
-            int[] strangers =
-                    some.intStream().filter(slot -> memberAt(slot) == NONE).distinct().toArray();
+            int[] strangers = some.intStream()
+                    .filter(slot -> memberAt(slot) == NONE)
+                    .distinct()
+                    .toArray();
             for (int done = 0, count; done < strangers.length && room() > 0; done += count) {
                 count = Math.min(strangers.length - done, room());
                 add(Arrays.copyOfRange(strangers, done, done + count));
@@ -264,7 +246,9 @@ final class Hotspot {
                 + (long) Integer.BYTES * (members.length + renumbered.length + slots.elements().length);
         budget.take(held - bytes);
         bytes = held;
-        tallyNanos = ticks.stream().limit(window).mapToLong(HotspotTick::tallyNanos).sum();
+        rowNanos = roads.rowNanos();
+        tallyNanos =
+                ticks.stream().limit(window).mapToLong(HotspotTick::tallyNanos).sum();
     }
 
     int membersAmong(int[] some, int count) {
@@ -280,6 +264,11 @@ final class Hotspot {
     /** About what it takes to start a tally. */
     long tallyNanos() {
         return tallyNanos;
+    }
+
+    /** About what it takes to measure the ways from a stretch that is not among its roads. */
+    long rowNanos() {
+        return rowNanos;
     }
 
     boolean isEmpty() {

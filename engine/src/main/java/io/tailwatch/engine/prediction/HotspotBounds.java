@@ -8,13 +8,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * would, whether it is among them or far away.
  */
 public final class HotspotBounds implements CrowdBounds {
-    // Nanoseconds for a member: in the forest, to pass it and to read one tick of its window. Then to keep it in a tally.
+    // Nanoseconds for a member: in the forest, to pass it and to read one tick of its window. Then to keep it in a
+    // tally.
     private static final int PASSED = 40;
     private static final int READ = 14;
     private static final int TALLIED = 2;
 
     /** A tally is often lost within an epoch, as the spot's paths change owner. */
     private static final double RISK = 1.5;
+
+    /** The rider may be far from the hotspot, and reach a new stretch so often. */
+    private static final int TICKS_A_STRETCH = 8;
 
     /** So many windows that one search has read may found a hotspot. */
     private static final int FOUNDERS = 400;
@@ -67,15 +71,19 @@ public final class HotspotBounds implements CrowdBounds {
                 forecast.untalliedNanos += (long) READ * window;
             }
         }
-        if (size > 0 && forecast.tally == null && forecast.untalliedNanos > RISK * (double) hotspot.tallyNanos()) {
+        if (size > 0 && forecast.tally == null && forecast.untalliedNanos > RISK * (double) startNanos()) {
             forecast.startTally().cover(terms, forecast.deferred);
         }
+    }
+
+    private long startNanos() {
+        return hotspot.tallyNanos() + hotspot.rowNanos() * window / TICKS_A_STRETCH;
     }
 
     /** Call it when the search has ended. */
     public void settle() {
         long passing = (long) PASSED * passed;
-        long tallying = (long) TALLIED * size;
+        long tallying = (long) TALLIED * size + hotspot.rowNanos() / TICKS_A_STRETCH;
         if (forecast.tally == null) {
             forecast.untalliedNanos = Math.max(0, forecast.untalliedNanos + passing - tallying);
         } else if (2 * passing < tallying) {

@@ -25,6 +25,7 @@ final class HotspotRoads {
     static final int MOST_STRETCHES = 1024;
 
     private static final int MOST_ROWS = 1024;
+    private static final int FAR_NANOS = 100;
 
     /** By stretch, the distances from one point to its first point and to its last. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -124,6 +125,10 @@ final class HotspotRoads {
         if (rows.size() >= MOST_ROWS) {
             rows.keySet().removeIf(first -> stretchOf(first) == ELSEWHERE);
         }
+    }
+
+    long rowNanos() {
+        return 4L * FAR_NANOS * size();
     }
 
     long bytes() {

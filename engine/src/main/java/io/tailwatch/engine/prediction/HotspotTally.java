@@ -137,7 +137,9 @@ final class HotspotTally {
             int count = 0;
             int[] all = sums;
             int highest = Math.clamp(bar, -1, Integer.MAX_VALUE);
-            for (int member = firstAtMost(highest, all, 0); member < all.length; member = firstAtMost(highest, all, member + 1)) {
+            for (int member = firstAtMost(highest, all, 0);
+                    member < all.length;
+                    member = firstAtMost(highest, all, member + 1)) {
                 int slot = hotspot.slotOf(member);
                 if (slot != Hotspot.NONE && !paths.isHidden(slot)) {
                     keys[count++] = SlotKeys.of(all[member], slot);

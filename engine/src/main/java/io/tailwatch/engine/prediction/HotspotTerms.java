@@ -56,7 +56,8 @@ final class HotspotTerms {
     private void addOnRoads(long point, HotspotRoads roads, int[] places, int from, int to, int sign, int[] sums) {
         findWays(point, roads);
         int ownStretch = roads.stretchOf(point);
-        int ownPlace = (ownStretch == ELSEWHERE ? ways.length : ownStretch) << OFFSET_BITS | HotspotRoads.offsetOf(point);
+        int ownPlace =
+                (ownStretch == ELSEWHERE ? ways.length : ownStretch) << OFFSET_BITS | HotspotRoads.offsetOf(point);
         for (int first = from; first < to; first += TOGETHER) {
             int end = Math.min(to, first + TOGETHER);
             lookUp(places, first, end);

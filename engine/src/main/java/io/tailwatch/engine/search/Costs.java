@@ -70,7 +70,10 @@ final class Costs {
             return cursor.nanos();
         }
         float nanos = upkeep(tracker.forecast, horizon) + TRACKED * tracker.forecast.trackedCount();
-        return tracker.forecast.tallied() > 0 || nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k ? (int) nanos : 0;
+        return tracker.forecast.tallied() > 0
+                        || nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k
+                ? (int) nanos
+                : 0;
     }
 
     private static float upkeep(Forecast forecast, Horizon horizon) {

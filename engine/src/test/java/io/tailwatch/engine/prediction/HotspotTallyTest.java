@@ -130,7 +130,9 @@ class HotspotTallyTest {
             int[] stayers = held(paths);
             paths.append(
                     stayers,
-                    Arrays.stream(stayers).mapToLong(slot -> points.of(slot, now)).toArray(),
+                    Arrays.stream(stayers)
+                            .mapToLong(slot -> points.of(slot, now))
+                            .toArray(),
                     stayers.length);
             while (paths.pathCount() < PATHS) {
                 int vehicle = vehicles++;
