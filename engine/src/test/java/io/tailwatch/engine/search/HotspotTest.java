@@ -52,7 +52,7 @@ class HotspotTest {
         new Trial(TOWN, WINDOW, traffic.riders(), seed, true).run(62, traffic::next);
     }
 
-    /** Every tick, a tenth of the phones change region. Reading each newcomer's window would take over ten times as many. */
+    /** Every tick, a tenth of the phones change region. Reading each newcomer's window would take thousands. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void phonesThatKeepArrivingCostFewDistances(boolean inTheForest) {
@@ -77,7 +77,7 @@ class HotspotTest {
                     .forEach(i -> watches.get(i).search(engine.slotOf(riders[i]), Watch.NO_LIMIT));
             engine.plan(Workers.INLINE, () -> false);
         }
-        System.out.println("LOOKUPS " + inTheForest + " " + (engine.lookups() - lookups) / ticks / riders.length);
+        assertThat((engine.lookups() - lookups) / ticks / riders.length).isLessThan(VEHICLES / 20);
     }
 
     @Test
