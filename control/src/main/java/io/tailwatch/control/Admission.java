@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses, as {@code TOO_MANY}, the queries and rows that a server has no memory for. */
 final class Admission {
+    /** For the entries of releases up to 0.6.0. */
+    static final int FORMER_MOST_IDS = 2_000_000;
+
     /** All queries of an id go into one entry of a standby's log. Part of the log's format. */
     private static final long MOST_BYTES_OF_AN_ID = 6 << 20;
 
@@ -18,14 +21,14 @@ final class Admission {
 
     static void requireRoom(Draft draft, Collection<Query> fresh, long nowTick, @Nullable QueryLimit limit) {
         QueryTable table = draft.queries.fixing(nowTick);
-        if (table.ids() + fresh.size() > QueryTable.MAX_IDS) {
+        if ((limit == null || limit.limitsIds()) && table.ids() + fresh.size() > FORMER_MOST_IDS) {
             throw full("the query table is full: it holds %d queries, counting those that ended in the last %d ticks"
-                    .formatted(QueryTable.MAX_IDS, draft.queriesKeptTicks()));
+                    .formatted(FORMER_MOST_IDS, draft.queriesKeptTicks()));
         }
         QueryLoad load = table.load().plusBytes(draft.rows.bytes());
         QueryLoad more = fresh.stream().map(QueryLoad::of).reduce(QueryLoad.NONE, QueryLoad::plus);
-        if (limit != null && limit.bytesOf(load.plus(more)) > limit.maxBytes()) {
-            long room = limit.roomForEachOf(Math.ceilDiv(limit.bytesOf(more), fresh.size()), load);
+        if (limit != null && !limit.holds(load.plus(more))) {
+            long room = limit.roomForMoreLike(more, load);
             long rowsPercent = 100 * draft.rows.bytes() / Math.max(1, limit.bytesOf(load));
             throw full(("the memory for queries and their results is full: %d queries stand, whose k adds up to %d, and"
                                     + " there is room for %d more like these; end some, lower k, or add servers")

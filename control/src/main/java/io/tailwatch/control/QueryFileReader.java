@@ -125,7 +125,7 @@ public final class QueryFileReader implements Closeable {
             lives.add(life);
         }
         ids += lives.isEmpty() ? 0 : 1;
-        require(ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
+        require(ids <= QueryLimit.MOST_IDS, "no cluster holds over " + QueryLimit.MOST_IDS + " query ids");
         List<Row> rows = new ArrayList<>(1);
         while (!unread.isEmpty() && unread.getFirst().id() == id) {
             Row row = unread.removeFirst();

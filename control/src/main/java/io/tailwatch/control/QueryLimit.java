@@ -1,17 +1,29 @@
 package io.tailwatch.control;
 
+import io.tailwatch.transport.Peers;
+
 /**
  * The memory that a server has for queries and their results. It goes into the control log with each new query, so
  * that all replicas judge alike, and judge the same again when they replay the log with other heaps.
  *
  * @param bytesPerQuery what a standing query costs besides its place in the table
  * @param bytesPerK what it costs for each match that it asks for
+ * @param maxTableBytes the most that the table may take in any heap. It is 0 in the entries of releases up to 0.6.0, which limited the ids.
  */
-public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
+public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK, long maxTableBytes) {
+    /** A checkpoint has at most a third of the table's bytes, and travels in one message, with the rows that pass the limit. */
+    static final long MOST_TABLE_BYTES = 5L * Peers.MAX_BODY_BYTES / 2;
+
     public static final QueryLimit NONE = new QueryLimit(Long.MAX_VALUE, 0, 0);
 
     /** A query's 100 in the table, 40 as a recent change, and 30 in each of two checkpoints. Part of the log's format. */
     static final long TABLE_BYTES = 200;
+
+    static final long MOST_IDS = MOST_TABLE_BYTES / TABLE_BYTES;
+
+    public QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
+        this(maxBytes, bytesPerQuery, bytesPerK, MOST_TABLE_BYTES);
+    }
 
     public long bytesOf(QueryLoad load) {
         return load.tableBytes() + load.standing() * bytesPerQuery + load.sumOfK() * bytesPerK;
@@ -19,7 +31,7 @@ public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
 
     /** How many more queries with this k would fit. */
     public long roomFor(int k, QueryLoad load) {
-        return roomForEachOf(bytesOf(new QueryLoad(1, 1, k)), load);
+        return roomForMoreLike(new QueryLoad(1, 1, k), load);
     }
 
     /** Rows may pass the limit by a sixteenth. */
@@ -27,8 +39,19 @@ public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
         return bytesOf(load) - maxBytes < maxBytes / 16;
     }
 
-    long roomForEachOf(long bytesEach, QueryLoad load) {
-        long byMemory = (maxBytes - bytesOf(load)) / bytesEach;
-        return Math.max(0, Math.min(byMemory, QueryTable.MAX_IDS - load.held()));
+    boolean limitsIds() {
+        return maxTableBytes == 0;
+    }
+
+    boolean holds(QueryLoad load) {
+        return bytesOf(load) <= maxBytes && (limitsIds() || load.tableBytes() <= maxTableBytes);
+    }
+
+    long roomForMoreLike(QueryLoad some, QueryLoad load) {
+        long byMemory = (maxBytes - bytesOf(load)) / Math.ceilDiv(bytesOf(some), some.held());
+        long byTable = limitsIds()
+                ? Admission.FORMER_MOST_IDS - load.held()
+                : (maxTableBytes - load.tableBytes()) / Math.ceilDiv(some.tableBytes(), some.held());
+        return Math.max(0, Math.min(byMemory, byTable));
     }
 }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * checkpoints need no lock. A change, and every read that is not of all queries, costs what it touches.
  */
 final class QueryTable {
-    static final int MAX_IDS = 2_000_000;
-
     /**
      * Ended queries are kept past their time while there are no more than this many. A subscriber that lags, as after
      * one close of many ticks, then still gets a result for each of its ticks.

@@ -7,6 +7,8 @@ import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -163,6 +165,27 @@ class QueryTableTest {
                 .isNull();
         assertThat(log.end(110, 200).refusal()).isNull();
         assertThat(log.restored().at(111)).hasSize(97);
+    }
+
+    @Test
+    void theTableHasALimitInAnyHeap() {
+        log.limit = new QueryLimit(Long.MAX_VALUE, 0, 0, 100 * QueryLimit.TABLE_BYTES);
+
+        assertThat(log.add(100, many(0, 60, 10, Query.FOREVER)).refusal()).isNull();
+        assertThat(log.add(100, many(100, 41, 10, Query.FOREVER)).message()).contains("room for 40 more");
+        assertThat(log.add(100, many(100, 40, 10, Query.FOREVER)).refusal()).isNull();
+    }
+
+    @Test
+    void onlyTheLimitsOfEarlierReleasesStopAtTwoMillionIds() {
+        byte[] logged =
+                "{\"max_bytes\":8000000000,\"bytes_per_query\":1,\"bytes_per_k\":1}".getBytes(StandardCharsets.UTF_8);
+        QueryLimit present = new QueryLimit(8_000_000_000L, 1, 1);
+
+        assertThat(Json.read(logged, QueryLimit.class).roomFor(10, QueryLoad.NONE))
+                .isEqualTo(2_000_000);
+        assertThat(Json.read(Json.write(present), QueryLimit.class).roomFor(10, QueryLoad.NONE))
+                .isGreaterThan(13_000_000);
     }
 
     @Test

@@ -77,14 +77,14 @@ public final class ProbeAnswer {
     private void search(IntArrayList places, WorkQueue workQueue) {
         ByteWriter out = new ByteWriter(8 * places.size());
         for (int i = 0; i < places.size() && !reply.isDone(); i++) {
-            Probe probe = Probe.read(new ByteReader(request, starts.getInt(places.getInt(i))));
-            Watches.Entry entry = watches.of(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick);
-            synchronized (entry) {
+            int place = places.getInt(i);
+            Probe probe = Probe.read(new ByteReader(request, starts.getInt(place)));
+            watches.visit(probe, tick, entry -> {
                 Matches matches = entry.answer(probe, tick, workQueue::isBrokenOff);
                 if (matches != null) {
-                    matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));
+                    matches.write(out.unsigned(place).unsigned(entry.lastNanos()));
                 }
-            }
+            });
         }
         keep(out, places.size());
     }

@@ -60,6 +60,7 @@ public final class TickSearch {
      * @param next the next tick's owners, if they are others
      * @param whole whether the region has every position that the tick needs
      * @param trailsWhole whether the log also has the older ones that a trail needs
+     * @param hasAllQueries whether it had room for every query whose rider it holds
      * @param keptUp whether this is the tick's first search, and the tick before had time for all of the first tier
      */
     record Scope(
@@ -73,6 +74,7 @@ public final class TickSearch {
             long tick,
             boolean whole,
             boolean trailsWhole,
+            boolean hasAllQueries,
             boolean keptUp) {}
 
     /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones, nor any for a higher tier. */
@@ -275,9 +277,9 @@ public final class TickSearch {
         return findings.indexes().cardinality() == size;
     }
 
-    /** Whether its own region has every position that the tick needs. If not, no result is exact. */
+    /** Whether its region has every position and query that the tick needs. Only then is a rider whom it does not find not there. */
     public boolean isWhole() {
-        return here.whole;
+        return here.whole && here.hasAllQueries;
     }
 
     /** The results so far: exact ones, and best efforts. */

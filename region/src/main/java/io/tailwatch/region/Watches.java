@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,6 @@ final class Watches {
 
     private static final int PAGE_ENTRIES = 1024;
 
-    /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
         final Watch watch;
         private final long query;
@@ -100,8 +100,33 @@ final class Watches {
     /** In order of opening, which is about their order in memory. In pages, which workers sweep side by side. */
     private final List<List<Entry>> pages = new ArrayList<>();
 
+    private volatile long mostKept = QueryRoom.USUAL.mostGuests();
+
     Watches(Engine engine) {
         this.engine = engine;
+    }
+
+    int size() {
+        return byQuery.size();
+    }
+
+    /** Beyond so many, a probe's watch lasts for one search. */
+    void keepAtMost(long watches) {
+        mostKept = watches;
+    }
+
+    /** Gives the visitor the entry of a probe's query. It is locked, since a repeated probe may overlap the first. */
+    void visit(Probe probe, long tick, Consumer<Entry> visitor) {
+        boolean kept = byQuery.size() < mostKept || byQuery.containsKey(probe.query());
+        Entry entry = kept
+                ? of(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick)
+                : open(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick);
+        synchronized (entry) {
+            visitor.accept(entry);
+        }
+        if (!kept) {
+            entry.watch.close();
+        }
     }
 
     /** What a costly query's next search here is expected to take. */
@@ -129,9 +154,13 @@ final class Watches {
             if (known != null) {
                 known.watch.close();
             }
-            Watch watch = measure == Measure.TRAIL ? engine.watchTrail(k, leftOut) : engine.watch(k, leftOut);
-            return listed(new Entry(query, watch, measure, k, leftOut, tick));
+            return listed(open(query, measure, k, leftOut, tick));
         }));
+    }
+
+    private Entry open(long query, Measure measure, int k, long[] leftOut, long tick) {
+        Watch watch = measure == Measure.TRAIL ? engine.watchTrail(k, leftOut) : engine.watch(k, leftOut);
+        return new Entry(query, watch, measure, k, leftOut, tick);
     }
 
     private synchronized Entry listed(Entry entry) {

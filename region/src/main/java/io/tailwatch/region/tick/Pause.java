@@ -165,7 +165,7 @@ final class Pause {
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
     private Phase plan(RegionView now, Consumer<Workers> handover) {
         Region region = input.region();
-        region.keepAtMost(parts.queryBytes().getAsLong());
+        region.keepWithin(parts.queryRoom().get());
         QuerySet queries = queriesAfter(now);
         TickMeter.Timeline times = timeline;
         Runnable report = reportOnce();

@@ -19,6 +19,9 @@ final class TickMeter {
     /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
     private static final int STRETCH_TICKS = 15;
 
+    /** Longer than the usual interval between scrapes. */
+    private static final long PROBLEM_MILLIS = 20_000;
+
     private static final int LEAST_TIMED_TICKS = 3;
     private static final double NANOS_PER_MILLI = 1e6;
 
@@ -29,6 +32,7 @@ final class TickMeter {
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
     private final ArrayDeque<Double> stretches = new ArrayDeque<>();
     private Totals last;
+    private volatile long crowdedUntilMillis;
     private WeakReference<Region> counted = new WeakReference<>(null);
 
     /** How a search went: see {@link TickStats}. */
@@ -60,6 +64,16 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
+        if (!region.hasAllQueries()) {
+            crowdedUntilMillis = parts.liveness().nowMillis() + PROBLEM_MILLIS;
+        }
+    }
+
+    List<String> problems() {
+        return parts.liveness().nowMillis() < crowdedUntilMillis
+                ? List.of(
+                        "this server has no memory for all the queries of its region, so results are missing: end some of those that share a rider, add servers, or raise their heaps")
+                : List.of();
     }
 
     /** Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}. */

@@ -7,6 +7,7 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Measure;
 import io.tailwatch.paths.Window;
+import io.tailwatch.region.QueryRoom;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What the tick driver needs from the rest of its server. */
@@ -32,7 +34,7 @@ public record TickParts(
         PositionLog log,
         ControlView control,
         ResultStore results,
-        LongSupplier queryBytes,
+        Supplier<QueryRoom> queryRoom,
         LongSupplier pathRoom) {
 
     Window window() {

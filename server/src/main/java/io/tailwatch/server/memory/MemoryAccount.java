@@ -9,6 +9,7 @@ import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.region.QueryRoom;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -27,7 +28,7 @@ public final class MemoryAccount {
             long shardVehicles,
             long regionPaths,
             long mostRegionPaths,
-            long regionQueryBytes,
+            QueryRoom queryRoom,
             QueryLimit queries,
             Headroom headroom,
             boolean refusing) {}
@@ -200,6 +201,9 @@ public final class MemoryAccount {
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle())
                 - (double) ((withNames - vehicles) * footprint.bytesPerVehicle());
+        double spare = leftHere - (double) (vehicles * footprint.regionBytesPerVehicle() - unusedBytes);
+        QueryGrant grant = QueryGrant.of(footprint, queries, spare, heapBytes);
+        leftHere -= grant.beyondCharge();
         int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
         // What was admitted under a larger heap comes out of the region's room.
         double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
@@ -209,8 +213,7 @@ public final class MemoryAccount {
                 regionPaths,
                 Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long)
                         fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
-                (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
-                        + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
+                grant.room(),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -250,9 +253,9 @@ public final class MemoryAccount {
         return limits.mostRegionPaths();
     }
 
-    /** What all the watches of this server's region may keep between ticks, however the queries are spread. */
-    public long regionQueryBytes() {
-        return limits.regionQueryBytes();
+    /** Of this server's region. */
+    public QueryRoom queryRoom() {
+        return limits.queryRoom();
     }
 
     public QueryLimit queryLimit() {

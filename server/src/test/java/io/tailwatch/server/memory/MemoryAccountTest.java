@@ -15,6 +15,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.WindowCodec;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.region.QueryRoom;
 import io.tailwatch.roads.Point;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
@@ -136,6 +137,65 @@ class MemoryAccountTest {
         }
     }
 
+    /** With an hour's rows of a thousand rides a second, those of the last minutes still in the table, and a UUID for every id. */
+    @Test
+    void thePeakFitsFiveMachinesWithNames() {
+        long held = 1_150_000;
+        QueryLoad rides = new QueryLoad(held, 1_000_000, 10_000_000, 360 * held + 90 * 3_600_000L, 0);
+        MemoryAccount account = ofMachines(5);
+        account.update(3_900_000 / 5, 3_300_000 / 5, 3_900_000 / 5 * 18 / 100, rides, Set.of());
+
+        assertThat(account.headroom().roomForQueries()).isGreaterThan(100_000);
+        assertThat(account.headroom().roomForVehicles()).isPositive();
+        assertThat(account.mostRegionPaths()).isGreaterThan(3_300_000 / 3);
+        assertThat(account.queryRoom().mostOwnBytes()).isGreaterThan(1_000_000 / 3 * QueryRoom.ownBytes(60, 10));
+    }
+
+    /** Of 16 GiB each, on a map of 3M intersections. */
+    private MemoryAccount ofMachines(int count) {
+        var many = new SteppedNetwork(time, count);
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "c", many.members, count, 60, Schedule.WALL, "cost");
+        return new MemoryAccount(many.ends.getFirst(), config, 4_600_000, (16_000L << 20) * 60 / 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 950000", "5, 1800000", "10, 3100000", "20, 4200000", "40, 5000000"})
+    void theRoomForQueriesGrowsWithTheServers(int servers, long least) {
+        assertThat(ofMachines(servers).headroom().roomForQueries()).isBetween(least, least * 5 / 4);
+    }
+
+    @Test
+    void oneRegionMayHaveAllTheQueriesOfAClusterThatIsNotFull() {
+        MemoryAccount account = ofMachines(40);
+        long each = QueryRoom.ownBytes(60, 10);
+        assertThat(account.queryRoom().mostOwnBytes())
+                .as("before it hears of them")
+                .isGreaterThan(500_000 * each);
+
+        account.update(0, 0, 0, new QueryLoad(200_000, 200_000, 2_000_000), Set.of());
+        assertThat(account.queryRoom().bytes())
+                .isGreaterThan(200_000 * (each + PredictingEngine.usualBytesPerWatch(10)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "10", "100"})
+    void ridersThatPassAFullLogTakeTheirRoomFromWhatSearchesKeep(int k) {
+        MemoryAccount account = ofMachines(5);
+        long riders = account.queryLimit().roomFor(k, QueryLoad.NONE);
+        QueryLoad full = new QueryLoad(riders, riders, k * riders);
+        account.update(0, 0, 0, full, Set.of());
+        long others = (long) ((1 + VehicleRoom.RESERVE) * (double) account.shardVehicles());
+        account.update(others, others, 0, full, Set.of());
+        long before = account.queryRoom().bytes();
+
+        long each = others + riders / 5;
+        account.update(each, each, 0, full, Set.of());
+
+        assertThat(account.mostRegionPaths()).isGreaterThan(5 * each / 3 * 99 / 100);
+        assertThat(before - account.queryRoom().bytes()).isGreaterThan(riders * 400);
+        assertThat(account.queryRoom().bytes()).isGreaterThan(riders / 3 * QueryRoom.ownBytes(60, k));
+    }
+
     @Test
     void allThatHaveLeftMayReturnWhileAServerIsDown() {
         long admitted = 0;
@@ -161,7 +221,7 @@ class MemoryAccountTest {
     }
 
     @Test
-    void aLeapingRidersProbeIsChargedOnItsWayInAndOut() {
+    void aLeapingRidersProbeIsChargedToItsRegion() {
         int window = 3600;
         var random = new SplittableRandom(1);
         long[] leaps = random.ints(window, 0, CITY_EDGES)
@@ -169,11 +229,8 @@ class MemoryAccountTest {
                 .toArray();
         var probe = new ByteWriter(window);
         WindowCodec.write(leaps, 0, window, 0, probe);
-        var config =
-                new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
-        Footprint footprint = Footprint.of(network.members, config, CITY_EDGES);
 
-        assertThat(footprint.bytesPerQuery() - footprint.bytesPerVehicle()).isGreaterThan(2L * probe.size());
+        assertThat(QueryRoom.ownBytes(window, 1) - QueryRoom.ownBytes(0, 1)).isGreaterThan(probe.size());
     }
 
     @ParameterizedTest
@@ -218,8 +275,9 @@ class MemoryAccountTest {
         long heap = 500 << 20;
         long most = account(0, heap, 0, QueryLoad.NONE).headroom().roomForQueries();
         QueryLoad full = new QueryLoad(most, most, 10 * most);
-        MemoryAccount account = account(0, heap, 0, full);
-        assertThat(account.regionQueryBytes() - heap / 16)
+        long vehicles = (long) (SHARDS * (1 + VehicleRoom.RESERVE) * (double) account(0, heap, 0, full).shardVehicles());
+        MemoryAccount account = account(0, heap, vehicles, full);
+        assertThat(account.queryRoom().bytes() - heap / 16)
                 .isBetween(
                         account.queryLimit().bytesOf(full) / 2,
                         account.queryLimit().bytesOf(full));
