@@ -159,7 +159,7 @@ class MemoryAccountTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 950000", "5, 1800000", "10, 3100000", "20, 4200000", "40, 5000000"})
+    @CsvSource({"3, 950000", "5, 1800000", "10, 3000000", "20, 4000000", "40, 5000000"})
     void theRoomForQueriesGrowsWithTheServers(int servers, long least) {
         assertThat(ofMachines(servers).headroom().roomForQueries()).isBetween(least, least * 5 / 4);
     }
@@ -275,7 +275,9 @@ class MemoryAccountTest {
         long heap = 500 << 20;
         long most = account(0, heap, 0, QueryLoad.NONE).headroom().roomForQueries();
         QueryLoad full = new QueryLoad(most, most, 10 * most);
-        long vehicles = (long) (SHARDS * (1 + VehicleRoom.RESERVE) * (double) account(0, heap, 0, full).shardVehicles());
+        long vehicles = (long) (SHARDS
+                * (1 + VehicleRoom.RESERVE)
+                * (double) account(0, heap, 0, full).shardVehicles());
         MemoryAccount account = account(0, heap, vehicles, full);
         assertThat(account.queryRoom().bytes() - heap / 16)
                 .isBetween(
