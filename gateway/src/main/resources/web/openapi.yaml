@@ -710,11 +710,18 @@ components:
       minimum: 0
     Positions:
       type: object
-      required: [tick, positions]
+      required: [positions]
       properties:
         tick:
-          description: A number or its digits. With ticks of one second, also an ISO 8601 time with its zone.
+          description: >
+            A number or its digits. With ticks of one second, also an ISO 8601 time with its zone. A batch with max_age_ms may leave it
+            out, and is then for the tick that is running. To repeat it, name the reply's tick: without one it is a new report.
           anyOf: [$ref: '#/components/schemas/Whole', {type: string}]
+        max_age_ms:
+          description: The positions count for the tick though their own time is up to this long before its start. An older one is late.
+          type: integer
+          minimum: 0
+          maximum: 3600000
         positions:
           type: array
           maxItems: 65536
@@ -1050,6 +1057,14 @@ components:
                     step: {type: string}
                     server: {type: integer}
                     ms: {type: integer, format: int64}
+        fixes:
+          description: The positions that the servers which are up answered for in the last minute, repeats included.
+          type: object
+          required: [received, accepted]
+          properties:
+            received: {type: integer, format: int64}
+            accepted: {type: integer, format: int64}
+            to_result_ms: {type: [integer, 'null'], description: "The mean time from an accepted fix that stated its own time until its tick's results were written."}
         loads:
           type: array
           description: >
@@ -1066,3 +1081,4 @@ components:
               cores: {type: number}
               on_time: {type: number}
               stale: {type: number}
+              fixes: {type: object, additionalProperties: true, description: Its part of the sums behind fixes.}

@@ -148,6 +148,7 @@ final class StatusCommand implements Callable<Integer> {
                 status.path("shards").size(),
                 leaderless);
         tenureOf(status).ifPresent(System.out::println);
+        printFixes(status.path("fixes"));
         JsonNode headroom = status.path("headroom");
         System.out.printf(
                 Locale.ROOT,
@@ -156,6 +157,20 @@ final class StatusCommand implements Callable<Integer> {
                 headroom.path("room_for_vehicles").asLong(),
                 headroom.path("queries").asLong(),
                 headroom.path("room_for_queries").asLong());
+    }
+
+    private static void printFixes(JsonNode fixes) {
+        long received = fixes.path("received").asLong();
+        if (received > 0) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "%.1f%% of the last minute's %,d fixes counted%s%n",
+                    Math.floorDiv(1000 * fixes.path("accepted").asLong(), received) / 10.0,
+                    received,
+                    fixes.hasNonNull("to_result_ms")
+                            ? "; from a fix to its result took " + fixes.path("to_result_ms") + " ms on average"
+                            : "");
+        }
     }
 
     /** Empty for a cluster that simply owns its ticks. */

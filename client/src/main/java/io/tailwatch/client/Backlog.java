@@ -19,7 +19,7 @@ final class Backlog {
     private static final int MOST_WORKERS = 32;
 
     private final NavigableMap<Payload.Kind, Set<Delivery>> waiting =
-            new TreeMap<>(Comparator.comparingLong(Payload.Kind::tick).thenComparing(Payload.Kind::isOnEdges));
+            new TreeMap<>(Comparator.comparingLong(Payload.Kind::tick).thenComparing(Payload.Kind::isOnEdges).thenComparingLong(Payload.Kind::maxAgeMillis));
     private final Set<Payload.Kind> inTurn = new LinkedHashSet<>();
     private int workers;
 

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One tick's positions, in either of the forms that a caller can give. */
 sealed interface Payload {
+    /** In place of the greatest age of a fix: its time must lie in the tick. */
+    long STRICT = -1;
+
     /** Batches of one kind can share a request. */
-    record Kind(long tick, boolean isOnEdges) {}
+    record Kind(long tick, boolean isOnEdges, long maxAgeMillis) {}
 
     default Kind kind() {
-        return new Kind(tick(), this instanceof OnEdges);
+        return new Kind(tick(), this instanceof OnEdges, this instanceof AtCoordinates fixes ? fixes.maxAgeMillis : STRICT);
     }
 
     long tick();
@@ -94,7 +97,11 @@ sealed interface Payload {
         }
     }
 
-    record AtCoordinates(long tick, List<CoordinateBatch.Fix> fixes) implements Payload {
+    record AtCoordinates(long tick, List<CoordinateBatch.Fix> fixes, long maxAgeMillis) implements Payload {
+        AtCoordinates(CoordinateBatch batch) {
+            this(batch.tick(), batch.fixes(), batch.maxAge() == null ? STRICT : batch.maxAge().toMillis());
+        }
+
         @Override
         public int size() {
             return fixes.size();
@@ -108,7 +115,7 @@ sealed interface Payload {
         @Override
         public Payload select(int[] indexes) {
             return new AtCoordinates(
-                    tick, Arrays.stream(indexes).mapToObj(fixes::get).toList());
+                    tick, Arrays.stream(indexes).mapToObj(fixes::get).toList(), maxAgeMillis);
         }
 
         @Override
@@ -117,13 +124,13 @@ sealed interface Payload {
                     tick,
                     parts.stream()
                             .flatMap(part -> ((AtCoordinates) part).fixes.stream())
-                            .toList());
+                            .toList(), maxAgeMillis);
         }
 
         /** Coordinates have no binary form. */
         @Override
         public Call post(String path, boolean json) {
-            return new Call("POST", path, Call.JSON, PositionsJsonWriter.write(tick, fixes), tick);
+            return new Call("POST", path, Call.JSON, PositionsJsonWriter.write(this), tick);
         }
     }
 }

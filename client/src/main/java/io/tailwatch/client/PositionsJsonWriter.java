@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tailwatch.model.PositionBatch;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON body of {@code POST /v1/positions}. */
@@ -25,17 +24,24 @@ final class PositionsJsonWriter {
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    static byte[] write(long tick, List<CoordinateBatch.Fix> fixes) {
-        StringBuilder json = new StringBuilder(2 * USUAL_POSITION_CHARS * (fixes.size() + 1));
-        json.append("{\"tick\":").append(tick).append(",\"positions\":[");
+    static byte[] write(Payload.AtCoordinates batch) {
+        StringBuilder json = new StringBuilder(2 * USUAL_POSITION_CHARS * (batch.size() + 1));
+        json.append("{\"tick\":").append(batch.tick());
+        if (batch.maxAgeMillis() != Payload.STRICT) {
+            json.append(",\"max_age_ms\":").append(batch.maxAgeMillis());
+        }
+        json.append(",\"positions\":[");
         String opening = "{\"vehicle\":";
-        for (CoordinateBatch.Fix fix : fixes) {
+        for (CoordinateBatch.Fix fix : batch.fixes()) {
             json.append(opening).append(fix.vehicle());
             appendName(json, fix.name());
             appendIfFinite(json, ",\"lat\":", fix.lat());
             appendIfFinite(json, ",\"lon\":", fix.lon());
             appendIfFinite(json, ",\"bearing\":", fix.bearing());
             appendIfFinite(json, ",\"speed\":", fix.speed());
+            if (fix.timeMillis() != 0) {
+                json.append(",\"time\":").append(fix.timeMillis());
+            }
             if (fix.onEdge() != null) {
                 appendEdge(json, fix.onEdge().edge(), fix.onEdge().offsetDm());
             }

@@ -89,7 +89,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public CompletableFuture<Receipt> send(CoordinateBatch batch, Consumer<Receipt> soFar) {
-        return dispatch(new Payload.AtCoordinates(batch.tick(), batch.fixes()), soFar);
+        return dispatch(new Payload.AtCoordinates(batch), soFar);
     }
 
     private CompletableFuture<Receipt> dispatch(Payload batch, Consumer<Receipt> soFar) {

@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.positions.FixCounts;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.model.Status;
@@ -27,10 +28,11 @@ public final class LoadBoard {
      * @param matchCpuMs its mean a tick, over its last ten ticks
      * @param cores the whole process's CPU time over the last ten seconds. Not by tick, since one that is catching up skips many
      * @param onTime results that it wrote to subscribers in the last minute, exact or with no path
+     * @param fixes of that minute too
      */
-    record Load(int server, double matchCpuMs, double cores, long onTime, long stale) {}
+    record Load(int server, double matchCpuMs, double cores, long onTime, long stale, FixCounts fixes) {}
 
-    private record Totals(long onTime, long stale, long cpuNanos, long nanos) {}
+    private record Totals(long onTime, long stale, FixCounts fixes, long cpuNanos, long nanos) {}
 
     private final GatewayParts parts;
     private final List<Totals> history = new ArrayList<>();
@@ -45,6 +47,7 @@ public final class LoadBoard {
         return new Totals(
                 streams.delivered(Status.EXACT) + streams.delivered(Status.NO_PATH),
                 streams.delivered(Status.LATE) + streams.deliveredOverdue() + streams.delivered(Status.INCOMPLETE),
+                FixCounts.of(parts.registry()),
                 parts.platform().processCpuNanos(),
                 parts.platform().nanos());
     }
@@ -64,7 +67,8 @@ public final class LoadBoard {
                                 / (double) Math.max(1, now.nanos - cpuBefore.nanos))
                         / 100.0,
                 now.onTime - before.onTime,
-                now.stale - before.stale);
+                now.stale - before.stale,
+ now.fixes.minus(before.fixes));
         parts.liveness().gossip(SUBJECT, Json.write(load));
     }
 

@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.positions.FixCounts;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -17,6 +18,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +72,9 @@ public final class OperatorRoutes {
         return CompletableFuture.supplyAsync(
                 () -> {
                     ObjectNode status = Json.MAPPER.valueToTree(parts.status().get());
-                    return Json.write(status.putPOJO("loads", loads.read()));
+                    List<LoadBoard.Load> all = loads.read();
+                    FixCounts fixes = all.stream().map(LoadBoard.Load::fixes).reduce(FixCounts.ZERO, FixCounts::plus);
+                    return Json.write(status.putPOJO("loads", all).putPOJO("fixes", fixes.summary()));
                 },
                 bodies.executor(true));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A request's positions placed on the graph.
  *
  * @param details why each position that has no point is invalid, by its index
- * @param newest the points that are not in the order sent
+ * @param times says which points are left out, or not in the order sent
  */
 @SuppressWarnings("ArrayRecordComponent")
 record CheckedPositions(
@@ -30,7 +30,7 @@ record CheckedPositions(
         long[] points,
         VehicleNames names,
         Map<Integer, String> details,
-        NewestFixes newest) {
+        FixTimes times) {
     /** A body is read in parts of so many positions, which stay in the cache. */
     private static final int PART = 512;
 
@@ -46,7 +46,7 @@ record CheckedPositions(
         onTick.accept(tick);
         int size = body.available() / PositionBatchCodec.RECORD_BYTES;
         var all = new CheckedPositions(
-                tick, new long[size], new long[size], VehicleNames.NONE, new HashMap<>(), NewestFixes.NONE);
+                tick, new long[size], new long[size], VehicleNames.NONE, new HashMap<>(), FixTimes.NONE);
         byte[] bytes = PART_BYTES.get();
         PositionBatch part = PARTS.get();
         for (int at = 0; at < size; at += PART) {
@@ -117,14 +117,14 @@ record CheckedPositions(
     static CheckedPositions of(
             PositionBatch batch, VehicleNames names, long[] points, Map<Integer, String> details, RoadGraph graph) {
         var all =
-                new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, names, details, NewestFixes.NONE);
+                new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, names, details, FixTimes.NONE);
         details.keySet().forEach(index -> points[index] = Point.NONE);
         all.noteFaults(batch, batch.size(), 0, graph);
         return all;
     }
 
-    CheckedPositions withNewestFirst(PositionBatch batch, double[] times) {
-        return new CheckedPositions(tick, vehicles, points, names, details, NewestFixes.putFirst(batch, points, times));
+    CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares) {
+        return new CheckedPositions(tick, vehicles, points, names, details, FixTimes.arrange(batch, points, batchTime, shares));
     }
 
     private static long checked(long tick) {

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that a position states under another name than {@code tick}. Some reading of it must lie in the batch's tick.
+ * The time that a position states under another name than {@code tick}. Some reading of it must fit the batch's tick.
  * The readings of a number are years apart, so its unit need not be guessed.
  *
  * @param value Unix seconds, unless the form is a number
@@ -133,53 +133,62 @@ record OwnTime(Form form, double value) {
         return new OwnTime(form, (double) time.toEpochMilli() / 1000);
     }
 
-    /** What is wrong with it, to follow the field's name. */
+    /** What is wrong with it if it has no {@link #shareOfTick}, to follow the field's name. */
     @Nullable
-    String fault(Naming naming, long tick, Schedule schedule) {
+    String fault(Naming naming, BatchTime batch) {
         if (form == Form.DATE_WITHOUT_ZONE) {
             return NO_ZONE;
         }
-        if (!Double.isNaN(shareOfTick(tick, schedule))) {
-            return null;
-        }
-        double start = (double) tick * (double) schedule.tickMillis() / 1000;
         boolean isDate = form == Form.NUMBER ? isUnixDate() : form != Form.UNREADABLE;
-        boolean ticksAreDates = isDate(start);
+        boolean ticksAreDates = isDate(batch.start());
         // A manual clock's ticks may count from anywhere, and no date can be compared with those.
-        if (ticksAreDates ? isDate : form == Form.NUMBER && value < FIRST_DATE_SECONDS && start < FIRST_DATE_SECONDS) {
-            return "is not in its batch's tick, " + tick + "; send it with its own tick";
+        if (ticksAreDates
+                ? isDate
+                : form == Form.NUMBER && value < FIRST_DATE_SECONDS && batch.start() < FIRST_DATE_SECONDS) {
+            return batch.isStrict()
+                    ? "is not in its batch's tick, " + batch.tick() + "; send it with its own tick"
+                    : "is after its batch's tick, " + batch.tick() + "; its device's clock may be ahead";
         }
         return ticksAreDates && naming == Naming.SURELY
                 ? "cannot be read as a time; give Unix time or ISO 8601, or rename the field if it is not the time of the fix"
                 : null;
     }
 
-    /** How far into the tick it is: from 0 to under 1, or beyond by the slack. NaN if no reading of it fits the tick. */
-    double shareOfTick(long tick, Schedule schedule) {
-        double length = (double) schedule.tickMillis() / 1000;
-        double start = (double) tick * length;
-        double seconds = secondsIn(start - SLACK_SECONDS, start + length + SLACK_SECONDS);
-        boolean countsTicks =
-                Double.isNaN(seconds) && form == Form.NUMBER && Math.abs(Math.floor(value) - (double) tick) <= 1;
-        return countsTicks ? value - (double) tick : (seconds - start) / length;
+    /**
+     * How far into the tick it is: from 0 to under 1, or beyond by the slack. It may be any way before a batch that is not strict. NaN
+     * if no reading of it fits.
+     */
+    double shareOfTick(BatchTime batch) {
+        double start = batch.start();
+        double seconds = secondsIn(start - batch.maxAge() - SLACK_SECONDS, start + batch.length() + SLACK_SECONDS);
+        if (Double.isNaN(seconds) && form == Form.NUMBER && Math.abs(Math.floor(value) - (double) batch.tick()) <= 1) {
+            return value - (double) batch.tick();
+        }
+        if (Double.isNaN(seconds) && !batch.isStrict()) {
+            seconds = isDate(start) ? dateBefore(start) : form == Form.NUMBER && value < start ? value : Double.NaN;
+        }
+        return (seconds - start) / batch.length();
     }
 
     /** The same for a whole batch's time, which may be when it was sent: it must only not be too early for that. */
     @Nullable
-    String faultOnBatch(long tick, Schedule schedule) {
+    String faultOnBatch(BatchTime batch) {
         double earliest =
-                (double) (tick - Schedule.MAX_TICKS_AHEAD) * (double) schedule.tickMillis() / 1000 - SLACK_SECONDS;
+                batch.start() - Math.max(Schedule.MAX_TICKS_AHEAD * batch.length(), batch.maxAge()) - SLACK_SECONDS;
         if (!isDate(earliest)) {
             return null;
         }
         if (form == Form.DATE_WITHOUT_ZONE) {
             return NO_ZONE;
         }
-        boolean isEarlier =
-                !Double.isNaN(form == Form.NUMBER ? inSomeUnit(FIRST_DATE_SECONDS, earliest) : secondsIn(0, earliest));
-        return isEarlier && Double.isNaN(secondsIn(earliest, earliest + LATEST_SENDING_SECONDS))
-                ? "is before its tick, " + tick + "; send it with its own tick"
+        return !Double.isNaN(dateBefore(earliest))
+                        && Double.isNaN(secondsIn(earliest, earliest + LATEST_SENDING_SECONDS))
+                ? "is before its tick, " + batch.tick() + "; send it with its own tick"
                 : null;
+    }
+
+    private double dateBefore(double seconds) {
+        return form == Form.NUMBER ? inSomeUnit(FIRST_DATE_SECONDS, seconds) : secondsIn(0, seconds);
     }
 
     /** The reading of it that lies between these, or NaN. */

@@ -30,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,8 @@ public final class PositionRoutes {
     private final Counter withheld;
     private final CompletableFuture<Snapper> snapper;
     private final Counter[] byOutcome = new Counter[Outcome.values().length];
+    private final Counter timedFixes;
+    private final Counter secondsToClose;
     private final Timer acknowledgement;
     private final ArrivalDelays delays = new ArrivalDelays();
     private final Map<String, Long> senderByName = new ConcurrentHashMap<>();
@@ -72,11 +75,17 @@ public final class PositionRoutes {
         snapper = CompletableFuture.supplyAsync(
                 () -> new Snapper(parts.roads().graph()), parts.platform().workers(Priority.BACKGROUND));
         for (Outcome outcome : Outcome.values()) {
-            byOutcome[outcome.code()] = Counter.builder("tailwatch.positions")
+            byOutcome[outcome.code()] = Counter.builder(FixCounts.POSITIONS)
                     .description("Positions that this gateway answered for")
                     .tag("outcome", outcome.reason())
                     .register(parts.registry());
         }
+        timedFixes = Counter.builder(FixCounts.TIMED)
+                .description("Accepted positions that stated their own time")
+                .register(parts.registry());
+        secondsToClose = Counter.builder(FixCounts.TO_CLOSE)
+                .description("From the times of those positions until their ticks closed")
+                .register(parts.registry());
         parts.registry().getPrometheusRegistry().register(delays);
         acknowledgement = Timer.builder("tailwatch.ack")
                 .description("From a batch's arrival until its outcomes are known")
@@ -137,8 +146,20 @@ public final class PositionRoutes {
         return switch (format) {
             case BINARY -> CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick));
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
-            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick);
+            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick, this::runningTick);
         };
+    }
+
+    private CompletableFuture<Long> runningTick() {
+        if (!parts.config().schedule().manual()) {
+            return CompletableFuture.completedFuture(currentTick());
+        }
+        return Refusal.unavailableIfFails(parts.book().sync(), "learn which ticks have closed")
+                .thenApplyAsync(
+                        _ -> parts.book()
+                                .currentTick()
+                                .orElseThrow(() -> new Refusal(400, "tick is missing, and the manual clock has none yet")),
+                        parts.platform().workers(Priority.SAVING));
     }
 
     private boolean mayBeOpen(long tick) {
@@ -165,6 +186,7 @@ public final class PositionRoutes {
                         positions.tick(),
                         positions.points(),
                         () -> save(senderOf(request) | (pass.isSuspect() ? PositionLog.APART : 0), positions))
+                .thenApply(positions.times()::asSent)
                 .whenComplete((_, failure) -> {
                     if (failure != null && Failures.cause(failure) instanceof PositionLog.OverloadedException refused) {
                         pass.settle(0, isSendersFault(refused.limit(), positions.tick()) ? 1 : 0);
@@ -231,8 +253,7 @@ public final class PositionRoutes {
 
     private CompletableFuture<byte[]> append(long sender, CheckedPositions positions) {
         return parts.log()
-                .save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names())
-                .thenApply(positions.newest()::inOrderSent);
+                .save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names());
     }
 
     /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */
@@ -266,6 +287,9 @@ public final class PositionRoutes {
         for (int code = 0; code < counts.length; code++) {
             byOutcome[code].increment(counts[code]);
         }
+        DoubleSummaryStatistics toClose = positions.times().millisToClose(outcomes);
+        timedFixes.increment((double) toClose.getCount());
+        secondsToClose.increment(toClose.getSum() / 1000);
         if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
             note(request, Conflicts.of(positions.vehicles(), outcomes));
         }

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class PositionsJson {
 
     private record StatedTime(int index, Meaning meaning, OwnTime time) {}
 
+    private static final String MAX_AGE = "max_age_ms";
     private static final int MOST_MEANINGS = 256;
     private static final int MOST_EXPECTED = 32;
     private static final int MOST_TIMES_A_POSITION = 8;
@@ -82,6 +84,7 @@ final class PositionsJson {
 
     private final List<StatedTime> ownTimes = new ArrayList<>();
     private final Map<String, OwnTime> batchTimes = new HashMap<>();
+    private long maxAgeMillis = BatchTime.STRICT;
 
     /** The positions that have coordinates. They are snapped together at the end, which is twice as quick. */
     private final List<Fix> fixes = new ArrayList<>();
@@ -99,38 +102,51 @@ final class PositionsJson {
         fields = new PositionFields(graph);
     }
 
-    /** Only a body with coordinates waits for the snapper. The tick is told as soon as it has been read. */
+    /**
+     * Only a body with coordinates waits for the snapper.
+     *
+     * @param onTick hears the tick that the batch names as soon as it has been read
+     * @param runningTick for a batch that names none
+     */
     static CompletableFuture<CheckedPositions> read(
-            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick) {
+            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick, Supplier<CompletableFuture<Long>> runningTick) {
         try (JsonParser in = FACTORY.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
-            PositionBatch batch = body.envelope(onTick);
+            Long named = body.envelope(onTick);
+            PositionBatch batch = body.positions.build();
             long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
-            return body.fixes.isEmpty()
-                    ? CompletableFuture.completedFuture(body.checked(batch, points))
-                    : snapper.thenApply(ready -> body.checked(batch, body.snap(ready, points)));
+            CompletableFuture<long[]> placed = body.fixes.isEmpty()
+                    ? CompletableFuture.completedFuture(points)
+                    : snapper.thenApply(ready -> body.snap(ready, points));
+            return placed.thenCompose(_ -> named == null ? runningTick.get() : CompletableFuture.completedFuture(named))
+                    .thenApply(tick -> body.checked(tick, batch, points));
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }
     }
 
-    private PositionBatch envelope(LongConsumer onTick) throws IOException {
+    /** Returns the tick, if it is named. */
+    private @Nullable Long envelope(LongConsumer onTick) throws IOException {
         if (in.nextToken() != JsonToken.START_OBJECT) {
             throw new Refusal(400, "the body must be a JSON object with tick and positions");
         }
-        String tick = null;
+        Long tick = null;
         boolean listed = false;
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
             in.nextToken();
-            if ((name.equals("tick") && tick != null) || (name.equals("positions") && listed)) {
+            if ((name.equals("tick") && tick != null)
+                    || (name.equals("positions") && listed)
+                    || (name.equals(MAX_AGE) && maxAgeMillis != BatchTime.STRICT)) {
                 throw new Refusal(400, name + " is given twice");
-            } else if (name.equals("tick")) {
-                tick = Ticks.timeToDigits(in.getText());
-                onTick.accept(Numbers.tick("tick", tick));
+            } else if (name.equals("tick") && hasValue()) {
+                tick = Numbers.tick("tick", Ticks.timeToDigits(in.getText()));
+                onTick.accept(tick);
+            } else if (name.equals(MAX_AGE) && hasValue()) {
+                maxAgeMillis = Numbers.whole(MAX_AGE, in.getText(), 0, Schedule.LONGEST_MAX_AGE_MILLIS);
             } else if (name.equals("positions")) {
                 list();
                 listed = true;
-            } else if (OwnTime.naming(name) == OwnTime.Naming.SURELY && batchTimes.size() < MOST_TIMES_A_POSITION) {
+            } else if (meaningOf(name).asTime() == OwnTime.Naming.SURELY && batchTimes.size() < MOST_TIMES_A_POSITION) {
                 OwnTime time = OwnTime.read(name, in);
                 if (time != null) {
                     batchTimes.put(name, time);
@@ -144,49 +160,58 @@ final class PositionsJson {
         if (!listed) {
             throw new Refusal(400, "positions is missing");
         }
-        return bodyAt(Numbers.tick("tick", tick));
+        if (tick == null && maxAgeMillis == BatchTime.STRICT) {
+            throw new Refusal(400, "tick is missing; only a batch with " + MAX_AGE + " may leave it out");
+        }
+        return tick;
     }
 
-    private PositionBatch bodyAt(long tick) {
+    private boolean hasValue() throws IOException {
+        return !in.hasToken(JsonToken.VALUE_NULL) && !in.getText().isBlank();
+    }
+
+    private CheckedPositions checked(long tick, PositionBatch read, long[] points) {
+        BatchTime batchTime = new BatchTime(tick, schedule, maxAgeMillis);
+        checkTicks(batchTime);
+        double[] shares = sharesOfTick(batchTime);
+        var batch = new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
+        CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
+        return ownTimes.isEmpty() ? all : all.withTimes(batch, batchTime, shares);
+    }
+
+    private void checkTicks(BatchTime batchTime) {
         batchTimes.forEach((name, time) -> {
-            String fault = time.faultOnBatch(tick, schedule);
+            String fault = time.faultOnBatch(batchTime);
             if (fault != null) {
                 throw new Refusal(400, "the batch's " + name + " " + fault);
             }
         });
         for (int i = 0; i < ownTicks.size(); i += 2) {
             long own = ownTicks.getLong(i + 1);
-            if (own != tick) {
+            if (own != batchTime.tick()) {
                 faults.putIfAbsent(
                         (int) ownTicks.getLong(i),
-                        "its own tick, " + own + ", differs from that of its batch, " + tick);
+                        "its own tick, " + own + ", differs from that of its batch, " + batchTime.tick());
             }
         }
+    }
+
+    /** Notes the faults of the times that have none. */
+    private double[] sharesOfTick(BatchTime batchTime) {
+        double[] shares = new double[ownTimes.isEmpty() ? 0 : positions.size()];
+        Arrays.fill(shares, Double.NaN);
         for (StatedTime own : ownTimes) {
-            String fault = own.time().fault(own.meaning().asTime(), tick, schedule);
+            double share = own.time().shareOfTick(batchTime);
+            String fault = Double.isNaN(share) ? own.time().fault(own.meaning().asTime(), batchTime) : null;
             if (fault != null) {
                 faults.putIfAbsent(own.index(), "its own " + own.meaning().name() + " " + fault);
             }
-        }
-        PositionBatch read = positions.build();
-        return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
-    }
-
-    private CheckedPositions checked(PositionBatch batch, long[] points) {
-        CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
-        if (ownTimes.size() < 2) {
-            return all;
-        }
-        double[] times = new double[batch.size()];
-        Arrays.fill(times, Double.NaN);
-        for (StatedTime own : ownTimes) {
             // Of a position's times the earliest is the fix's, and a later one is when the device sent it.
-            double time = own.time().shareOfTick(batch.tick(), schedule);
-            if (Double.isNaN(times[own.index()]) || time < times[own.index()]) {
-                times[own.index()] = time;
+            if (Double.isNaN(shares[own.index()]) || share < shares[own.index()]) {
+                shares[own.index()] = share;
             }
         }
-        return all.withNewestFirst(batch, times);
+        return shares;
     }
 
     private void list() throws IOException {
@@ -329,7 +354,7 @@ final class PositionsJson {
             return "tick is given twice";
         }
         try {
-            if (!in.hasToken(JsonToken.VALUE_NULL) && !in.getText().isBlank()) {
+            if (hasValue()) {
                 long own = Numbers.tick("tick", Ticks.timeToDigits(in.getText()));
                 ownTicks.add(index);
                 ownTicks.add(own);
