@@ -3,7 +3,7 @@
 import { badge, byId, colour, element, setText } from './dom.js';
 import { shown } from './ids.js';
 import { PathLine } from './unseen.js';
-import { ALARMING_SILENCE_TICKS } from './verdict.js';
+import { STEADY_SILENCE_TICKS } from './fleet.js';
 
 const CLOSEST_ZOOM = 17;
 
@@ -57,7 +57,7 @@ export class IncidentView {
       .map((match) => ({ ...match, rank: match.ranks[tick - from], silence: match.silences[tick - from] }))
       .sort((one, other) => one.rank - other.rank);
     const silence = rider.silences[tick - from];
-    const silent = silence === null || silence >= ALARMING_SILENCE_TICKS;
+    const silent = silence === null || silence >= STEADY_SILENCE_TICKS;
     const howLong = silence === null ? `${window} ticks or more` : `${silence} ticks`;
     const doubt = incomplete.has(tick) ? 'INCOMPLETE: the archive lacks positions, so a follower may be missing. ' : '';
     setText('incident-silence', doubt + (silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : ''));
@@ -70,7 +70,7 @@ export class IncidentView {
     byId('incident-matches').replaceChildren(...present.map((match) => element('tr', '',
       element('td', '', mark(match)),
       element('td', 'id', match.vehicle,
-        element('small', 'silent', match.silence >= ALARMING_SILENCE_TICKS ? ` silent for ${match.silence} ticks` : '')),
+        element('small', 'silent', match.silence >= STEADY_SILENCE_TICKS ? ` silent for ${match.silence} ticks` : '')),
       element('td', 'number', match.bestRank),
       element('td', 'number', match.ticksListed))));
   }

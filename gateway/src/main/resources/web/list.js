@@ -3,7 +3,7 @@
 import { badge, byId, colour, element, freeShade, meter } from './dom.js';
 import { shown } from './ids.js';
 import { clock } from './servers.js';
-import { ALARMING_SILENCE_TICKS, duration, lagText } from './verdict.js';
+import { duration, isAlarming, lagText } from './verdict.js';
 
 /** A fault or a reconnect hides a few ticks, in which a sum over the whole window hardly moves. */
 const BRIDGED_TICKS = 10;
@@ -94,7 +94,7 @@ const idOf = ({ vehicle, vehicle_name: name }) => name ?? vehicle;
 function fill(row, match) {
   const [rank, id, figure, stay] = row.cells;
   const { window = clock().window, longest = 0, route } = match;
-  const silent = match.silent_ticks >= ALARMING_SILENCE_TICKS;
+  const silent = isAlarming(match.silent_ticks);
   rank.replaceChildren(badge(match.rank, match.colour));
   id.lastChild.textContent = silent ? `silent for ${duration(match.silent_ticks)}` : '';
   id.querySelector('.detail').textContent = whereabouts(match);

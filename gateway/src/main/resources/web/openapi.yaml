@@ -5,7 +5,8 @@ info:
   description: >
     The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 413, 429
     or 503 the request saved nothing. A 504 hides the outcome, so repeat the request. If the cluster has tokens, each
-    operation needs one with the right that it names.
+    operation needs one with a right that it names. With watch, a token adds and ends only queries of the feed map whose names
+    begin with its status's own_query_prefix.
 security: [{}, token: []]
 paths:
   /v1/positions:
@@ -117,7 +118,7 @@ paths:
     get:
       operationId: listQueries
       summary: Every query that stands or is yet to start, in order of id. Each can be posted as it is.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       parameters:
         - {name: after, in: query, description: 'The next_after of the page before, or any id.', schema: {$ref: '#/components/schemas/NumberOrName'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
@@ -196,7 +197,7 @@ paths:
     get:
       operationId: getQueriesVersion
       summary: The version to give as unchanged_since in every copy of the next change.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200':
           description: It is no older than any change that has been acknowledged.
@@ -216,7 +217,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/unchangedSince'
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewQuery'}}}
@@ -229,7 +230,7 @@ paths:
       operationId: getQuery
       summary: Show a query, by default the newest with its id. One that has ended stays known while its results can be resumed.
       parameters: [$ref: '#/components/parameters/addedVersion']
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200': {$ref: '#/components/responses/Query'}
         default: {$ref: '#/components/responses/Error'}
@@ -240,7 +241,7 @@ paths:
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/unchangedSince'
         - {name: as_of, in: query, description: Not with added_version., schema: {$ref: '#/components/schemas/AsOf'}}
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200':
           description: The query. With as_of it is a receipt, also if there was no query to end.
@@ -250,7 +251,7 @@ paths:
     get:
       operationId: streamQuery
       summary: One event for each tick of a query, in order. The stream ends after its last tick.
-      security: [{}, token: [query], queryToken: []]
+      security: [{}, token: [query], queryToken: [], token: [watch]]
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/queryName'
@@ -305,7 +306,7 @@ paths:
     get:
       operationId: streamFeed
       summary: One event for every tick, in order, with the results of all the feed's queries.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       parameters:
         - $ref: '#/components/parameters/feed'
         - $ref: '#/components/parameters/lastEventId'
@@ -329,7 +330,7 @@ paths:
     get:
       operationId: listFeedQueries
       summary: A feed's queries that stand or are yet to start, lowest id first.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       parameters:
         - $ref: '#/components/parameters/feed'
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
@@ -360,7 +361,7 @@ paths:
     get:
       operationId: getFloor
       summary: The time at or before which the feed takes no start.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200': {$ref: '#/components/responses/Floor'}
         default: {$ref: '#/components/responses/Error'}
@@ -561,7 +562,7 @@ paths:
     get:
       operationId: getBounds
       summary: The extent of the road graph.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200':
           description: Degrees.
@@ -571,7 +572,7 @@ paths:
     get:
       operationId: getRoads
       summary: The roads of one Web Mercator tile, coarsened where there are too many to tell apart.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       parameters:
         - {name: z, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 20}}
         - {name: x, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -591,7 +592,7 @@ paths:
     get:
       operationId: getRegions
       summary: Which server owns the paths in each cell of a grid over the graph.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], token: [watch]]
       responses:
         '200':
           description: Rows from north to south. A cell with no road is -1. There are no rows before the first map.
@@ -1057,13 +1058,16 @@ components:
                     step: {type: string}
                     server: {type: integer}
                     ms: {type: integer, format: int64}
+        own_query_prefix: {type: string, description: 'For a token with the right watch and not query, how the names of the queries that it may add and end begin.'}
         fixes:
           description: The positions that the servers which are up answered for in the last minute, repeats included.
           type: object
           required: [received, accepted]
+          additionalProperties: true
           properties:
             received: {type: integer, format: int64}
             accepted: {type: integer, format: int64}
+            with_max_age: {type: integer, format: int64, description: Those that came in batches with max_age_ms.}
             to_result_ms: {type: [integer, 'null'], description: "The mean time from an accepted fix that stated its own time until its tick's results were written."}
         loads:
           type: array

@@ -1,6 +1,6 @@
 // All that the page knows of one rider. The pieces come from different moments, so each has its own tick.
 
-import { ALARMING_SILENCE_TICKS } from './verdict.js';
+import { isAlarming } from './verdict.js';
 
 export class RiderRecord {
   rider;
@@ -57,7 +57,7 @@ export class RiderRecord {
    * that `isPast` may be of a tick that is known already, by the other measure.
    */
   note({ tick, rider_silent_ticks: silence }, list, window, awaited, isPast) {
-    const reporting = silence !== null && silence < ALARMING_SILENCE_TICKS;
+    const reporting = silence !== null && !isAlarming(silence);
     const seenAt = tick - silence;
     const isBetter = !this.held || ((!isPast || this.held.tick < tick) && (reporting || this.held.tick < seenAt));
     if (!list.incomplete && silence !== null && isBetter) this.held = list;

@@ -3,6 +3,7 @@
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { countFor, Evidence, measureAgain } from './evidence.js';
+import { describeFixes } from './fleet.js';
 import { faultOf, isNumber, shown } from './ids.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
@@ -110,10 +111,10 @@ export class RiderView {
       // After a reload the id may be another rider's, but until a server says so the last one's alarm stands.
       const expected = known ?? (kind === 'query' && recallQuery(id));
       if (expected) this.#introduce(expected);
-      await persist(askStatus, signal, onFailure);
+      const { own_query_prefix: prefix = '' } = await persist(askStatus, signal, onFailure);
       const query = kind === 'query'
         ? known ?? await persist(() => call(`v1/queries/${encodeURIComponent(id)}`), signal, onFailure)
-        : await addQuery(id, measure, signal, onFailure);
+        : await addQuery(prefix, id, measure, signal, onFailure);
       signal.throwIfAborted();
       if (kind === 'query') {
         this.#named.set(id, query);
@@ -271,6 +272,7 @@ export class RiderView {
     byId('watching').hidden = !record;
     byId('watching').dataset.measure = record?.measure ?? 'same_tick';
     setText('rider-name', name);
+    setText('fixes', describeFixes(clock()?.fixes));
     setText('list-age', record ? listWarning(record, isOld, this.#source) : '');
 
     // The map is another view's then, and may show another rider's incident.
@@ -304,8 +306,8 @@ function ownQueryFor(id, measure) {
 /** The ends that no token was good for. The next one that adds a query is. */
 const refusedEnds = [];
 
-async function addQuery(rider, measure, signal, onFailure) {
-  const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
+async function addQuery(prefix, rider, measure, signal, onFailure) {
+  const query = prefix + String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
   const until = clock().clock === 'manual' ? null : clock().fixed_through + OWN_QUERY_TICKS;
   const body = JSON.stringify({ rider, k: OWN_K, measure, feed: 'map', until_tick: until });
   const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, onFailure);

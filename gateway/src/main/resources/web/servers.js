@@ -1,5 +1,6 @@
 // Which of the cluster's servers the page talks to, and what time it is there.
 
+import { alarmingSilenceTicks } from './fleet.js';
 import { setting } from './memory.js';
 
 const TOKEN = 'tailwatch-token';
@@ -98,8 +99,8 @@ async function askAround() {
   const { server, status } = await reliefFor(prompt) ?? prompt ?? await Promise.any([own, ...others].map(inMajority))
     .catch(() => own.catch((error) => Promise.any(others).catch(() => Promise.reject(error))));
   members = status.servers;
-  const { clock, tick_ms, close_delay_ms, window, fixed_through } = status;
-  setting.clock = { clock, tick_ms, close_delay_ms, window, fixed_through, offsetMs: clockOffsetMs };
+  const { clock, tick_ms, close_delay_ms, window, fixed_through, fixes } = status;
+  setting.clock = { clock, tick_ms, close_delay_ms, window, fixed_through, fixes, offsetMs: clockOffsetMs, silenceTicks: alarmingSilenceTicks(status) };
   if (server !== current) {
     current = server;
     leaving.abort();

@@ -1,9 +1,10 @@
 // Says in words how far a result can be trusted.
 
+import { STEADY_SILENCE_TICKS } from './fleet.js';
 import { clock, closedTick, serverNow } from './servers.js';
 
-/** Many vehicles skip a tick or two, so a shorter silence is mentioned without an alarm. */
-export const ALARMING_SILENCE_TICKS = 3;
+/** A shorter silence is mentioned without an alarm. */
+export const isAlarming = (silentTicks) => silentTicks >= (clock().silenceTicks ?? STEADY_SILENCE_TICKS);
 
 /** The next result is due a tick after the last, and late a tick after that. */
 export const OVERDUE_TICKS = 2;
@@ -42,7 +43,7 @@ export function verdictOn(result, record) {
   const silence = result.rider_silent_ticks;
   const late = result.reason === 'late' || (result.deadline_ms !== null && serverNow() > result.deadline_ms);
   if (result.reason === 'incomplete') {
-    const unheard = record.isSeen && result.tick - record.tick >= ALARMING_SILENCE_TICKS;
+    const unheard = record.isSeen && isAlarming(result.tick - record.tick);
     const rider = unheard ? ` No position of the rider's is known after ${timeOf(record.tick)}.` : '';
     return stale('incomplete', `Data was missing, so vehicles may be missing from the list.${rider} This is not an all-clear.`);
   }
@@ -61,7 +62,7 @@ export function verdictOn(result, record) {
 export function onTime({ tick, rider_silent_ticks: silence }, record) {
   const delay = delayTicks();
   const unheard = delay === 0 ? silence : delay + Math.min(silence, tick - (record.heard ?? -Infinity));
-  if (unheard >= UNHEARD_TICKS && !record.alarm) {
+  if (unheard >= UNHEARD_TICKS && isAlarming(unheard) && !record.alarm) {
     const explanation = `The list is as of ${duration(delay)} ago, since the cluster waits so long for late positions. This is not an all-clear.`;
     return { state: 'unseen', headline: `No position known for ${duration(unheard)}`, explanation, isOnTime: true };
   }

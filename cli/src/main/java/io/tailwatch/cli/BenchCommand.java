@@ -18,6 +18,7 @@ import io.tailwatch.tools.bench.Bench;
 import io.tailwatch.tools.bench.BenchPart;
 import io.tailwatch.tools.bench.ClusterClock;
 import io.tailwatch.tools.bench.PartTraffic;
+import io.tailwatch.tools.bench.Reports;
 import io.tailwatch.tools.bench.Workload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -128,6 +129,15 @@ final class BenchCommand implements Callable<Integer> {
             description = "Give every vehicle and query a UUID, and check each name that comes back.")
     private boolean names;
 
+    @Option(
+            names = "--reports",
+            paramLabel = "FORM",
+            defaultValue = "edges",
+            description =
+                    "edges (default); coordinates, as JSON with bearings and times; or phones, which upload those with"
+                            + " --names every 1 to 5 s and 0.2 to 5 s late. The uploads of overlapping-phones overtake each other.")
+    private String reports;
+
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")
     private boolean json;
 
@@ -213,6 +223,9 @@ final class BenchCommand implements Callable<Integer> {
         if (!BenchPart.parse(part, start).isWhole() && !connect.namesACluster()) {
             throw new BadInputException("--part needs a running cluster: give --cluster or --url");
         }
+        if (connections != null && reports().areFromPhones()) {
+            throw new BadInputException("phones' uploads go through the client library: leave out --connections");
+        }
         if (data != null && new ClusterFolder(data).exists()) {
             throw new BadInputException(
                     data + " already holds a cluster: name a new folder, or start it and use --cluster");
@@ -240,7 +253,12 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(samples, affordable),
                 BenchPart.parse(part, start),
                 EnumNames.measure(measure),
-                names);
+                names || reports().areFromPhones(),
+                reports());
+    }
+
+    private Reports reports() {
+        return EnumNames.parse("--reports", reports, Reports.values());
     }
 
     private Bench drive(RoadGraph graph, Workload workload, ClusterSettings settings)
@@ -261,7 +279,7 @@ final class BenchCommand implements Callable<Integer> {
                 Thread tokens =
                         Thread.startVirtualThread(() -> connect.followToken(client, Right.POSITIONS, Right.QUERY));
                 try {
-                    bench.drive(plain == null ? client::send : plain::send);
+                    bench.drive(plain == null ? client::send : plain::send, plain == null ? client::send : plain::send);
                 } finally {
                     tokens.interrupt();
                 }

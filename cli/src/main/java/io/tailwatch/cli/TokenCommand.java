@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         description =
                 "Changes the tokens in a cluster's folder, and says which servers have loaded them. None restarts.",
         footer = {
-            "  tailwatch token add --cluster marrow --name desk --rights query,vehicles",
+            "  tailwatch token add --cluster marrow --name desk --rights watch,vehicles",
             "  tailwatch token rotate --cluster marrow --name desk    # then give clients the new secret, and",
             "  tailwatch token remove --cluster marrow --name desk.old"
         })
@@ -52,7 +52,7 @@ final class TokenCommand {
 
     @Command(
             description = "Adds a token, and prints its secret on the first line.",
-            footer = "  tailwatch token add --cluster marrow --name desk --rights query,vehicles")
+            footer = "  tailwatch token add --cluster marrow --name desk --rights watch,vehicles")
     void add(
             @Mixin FolderOption cluster,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "For the audit log.")
@@ -62,7 +62,7 @@ final class TokenCommand {
                             paramLabel = "RIGHT",
                             split = ",",
                             required = true,
-                            description = "Any of positions, query, admin, vehicles and export.")
+                            description = "Any of positions, query, watch, vehicles, export, metrics and admin.")
                     List<Tokens.Right> rights)
             throws IOException, InterruptedException {
         if (!NAME.matcher(name).matches()) {

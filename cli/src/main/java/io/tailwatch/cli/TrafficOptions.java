@@ -39,7 +39,7 @@ final class TrafficOptions {
             description =
                     "steady (default), rush-hour, event-crowd, parked-ties, dirty, sparse-reports, countryside, teleports,"
                             + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot, flicker, everyday,"
-                            + " wrong-place, country-day, country-night or tails.")
+                            + " wrong-place, country-day, country-night, tails or short-routes.")
     private String scenario;
 
     @Option(

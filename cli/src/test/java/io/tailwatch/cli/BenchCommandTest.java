@@ -43,7 +43,14 @@ class BenchCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--streams 2 --churn 2", "--json", "--connections 2"})
+    @ValueSource(
+            strings = {
+                "--streams 2 --churn 2",
+                "--json",
+                "--connections 2",
+                "--reports coordinates",
+                "--reports coordinates --connections 2"
+            })
     void itGetsEveryNameBack(String options) {
         String report = Run.succeeding(
                 folder,
@@ -51,6 +58,20 @@ class BenchCommandTest {
                         .formatted(server(), options));
 
         assertThat(report).contains("with names", "no fault").doesNotContain(", 0 against the oracle");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"phones", "overlapping-phones"})
+    void itChecksTheAnswersOverWhatPhonesUploadsHaveSaved(String phones) {
+        String report = Run.succeeding(
+                folder,
+                "bench --graph @/g --scenario short-routes --vehicles 300 --queries 20 --warmup 2 --ticks 5 --reports %s --url %s"
+                        .formatted(phones, server()));
+
+        assertThat(report)
+                .contains("Uploads counted", "Fix to result", "no fault")
+                .doesNotContain(", 0 against the oracle", "counted    0.0");
+        assertThat(Run.succeeding(folder, "status --url " + server())).contains("fixes counted");
     }
 
     @Test

@@ -19,7 +19,9 @@ final class Backlog {
     private static final int MOST_WORKERS = 32;
 
     private final NavigableMap<Payload.Kind, Set<Delivery>> waiting =
-            new TreeMap<>(Comparator.comparingLong(Payload.Kind::tick).thenComparing(Payload.Kind::isOnEdges).thenComparingLong(Payload.Kind::maxAgeMillis));
+            new TreeMap<>(Comparator.comparingLong(Payload.Kind::tick)
+                    .thenComparing(Payload.Kind::isOnEdges)
+                    .thenComparingLong(Payload.Kind::maxAgeMillis));
     private final Set<Payload.Kind> inTurn = new LinkedHashSet<>();
     private int workers;
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxAge how long before the tick's start a fix may have been made, or null if its time must lie in the tick. An older
  *     one is {@code LATE}.
  */
-public record CoordinateBatch(long tick, List<Fix> fixes, @Nullable Duration maxAge) {
+public record CoordinateBatch(
+        long tick, List<Fix> fixes, @Nullable Duration maxAge) {
     /**
      * One vehicle's place, in degrees.
      *
@@ -37,7 +38,14 @@ public record CoordinateBatch(long tick, List<Fix> fixes, @Nullable Duration max
             }
         }
 
-        public Fix(long vehicle, double lat, double lon, double bearing, double speed, @Nullable OnEdge onEdge, @Nullable String name) {
+        public Fix(
+                long vehicle,
+                double lat,
+                double lon,
+                double bearing,
+                double speed,
+                @Nullable OnEdge onEdge,
+                @Nullable String name) {
             this(vehicle, lat, lon, bearing, speed, onEdge, name, 0);
         }
 

@@ -61,7 +61,9 @@ public final class LatestFixes {
             throw new IllegalStateException("the cluster is on the manual clock, so each batch must name its tick");
         }
         var schedule = new Schedule(
-                false, status.path("tick_ms").asLong(), status.path("close_delay_ms").asLong());
+                false,
+                status.path("tick_ms").asLong(),
+                status.path("close_delay_ms").asLong());
         return new Reading(schedule, status.path("now_ms").asLong(), askedNanos);
     }
 
@@ -94,13 +96,14 @@ public final class LatestFixes {
         Placed[] placed = new Placed[fixes.size()];
         Arrays.fill(placed, KEPT_BACK);
         List<CompletableFuture<?>> sent = new ArrayList<>();
-        byTick(fixes, newest).forEach((tick, indexes) -> sent.add(client.send(new CoordinateBatch(
-                        tick, indexes.stream().map(fixes::get).toList(), maxAge))
-                .thenAccept(receipt -> {
-                    for (int i = 0; i < indexes.size(); i++) {
-                        placed[indexes.get(i)] = new Placed(tick, receipt.outcome(i));
-                    }
-                })));
+        byTick(fixes, newest)
+                .forEach((tick, indexes) -> sent.add(client.send(new CoordinateBatch(
+                                tick, indexes.stream().map(fixes::get).toList(), maxAge))
+                        .thenAccept(receipt -> {
+                            for (int i = 0; i < indexes.size(); i++) {
+                                placed[indexes.get(i)] = new Placed(tick, receipt.outcome(i));
+                            }
+                        })));
         return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> List.of(placed));
     }
@@ -117,7 +120,8 @@ public final class LatestFixes {
             newest.merge(
                     fixes.get(i).vehicle(),
                     i,
-                    (one, other) -> fixes.get(other).timeMillis() > fixes.get(one).timeMillis() ? other : one);
+                    (one, other) ->
+                            fixes.get(other).timeMillis() > fixes.get(one).timeMillis() ? other : one);
         }
         return newest;
     }

@@ -16,7 +16,8 @@ sealed interface Payload {
     record Kind(long tick, boolean isOnEdges, long maxAgeMillis) {}
 
     default Kind kind() {
-        return new Kind(tick(), this instanceof OnEdges, this instanceof AtCoordinates fixes ? fixes.maxAgeMillis : STRICT);
+        return new Kind(
+                tick(), this instanceof OnEdges, this instanceof AtCoordinates fixes ? fixes.maxAgeMillis : STRICT);
     }
 
     long tick();
@@ -99,7 +100,10 @@ sealed interface Payload {
 
     record AtCoordinates(long tick, List<CoordinateBatch.Fix> fixes, long maxAgeMillis) implements Payload {
         AtCoordinates(CoordinateBatch batch) {
-            this(batch.tick(), batch.fixes(), batch.maxAge() == null ? STRICT : batch.maxAge().toMillis());
+            this(
+                    batch.tick(),
+                    batch.fixes(),
+                    batch.maxAge() == null ? STRICT : batch.maxAge().toMillis());
         }
 
         @Override
@@ -124,7 +128,8 @@ sealed interface Payload {
                     tick,
                     parts.stream()
                             .flatMap(part -> ((AtCoordinates) part).fixes.stream())
-                            .toList(), maxAgeMillis);
+                            .toList(),
+                    maxAgeMillis);
         }
 
         /** Coordinates have no binary form. */

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON body of {@code POST /v1/positions}. */
-final class PositionsJsonWriter {
+public final class PositionsJsonWriter {
     private static final int USUAL_POSITION_CHARS = 56;
 
     private PositionsJsonWriter() {}
@@ -22,6 +22,10 @@ final class PositionsJsonWriter {
             json.append('}');
         }
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    public static byte[] write(CoordinateBatch batch) {
+        return write(new Payload.AtCoordinates(batch));
     }
 
     static byte[] write(Payload.AtCoordinates batch) {

@@ -59,7 +59,8 @@ public final class TickChooser {
     }
 
     private void forgetOld(Schedule schedule, long nowMillis) {
-        long ofUse = maxAgeMillis + schedule.closeDelayMillis() + (Schedule.MAX_TICKS_AHEAD + 2) * schedule.tickMillis();
+        long ofUse =
+                maxAgeMillis + schedule.closeDelayMillis() + (Schedule.MAX_TICKS_AHEAD + 2) * schedule.tickMillis();
         if (Math.abs(nowMillis - turnMillis) > ofUse) {
             earlier = recent;
             recent = new HashMap<>(2 * earlier.size());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
 
+    private final @Nullable Duration maxAge;
     private final Position.Reader reader;
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
@@ -33,12 +34,13 @@ final class PositionsIntake implements Intake {
     private long sentNanos = System.nanoTime();
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
+        maxAge = PositionsSink.maxAge(settings);
         reader = new Position.Reader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
         time = new ClusterTime(settings);
-        shipments = new Shipments(client, tally);
+        shipments = new Shipments(client, tally, maxAge);
         replayBacklog = new ReplayBacklog(context::offset, tally);
         skipper = new BacklogSkipper(ends, replayBacklog, shipments::timelySurplus);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
@@ -85,9 +87,9 @@ final class PositionsIntake implements Intake {
             if (kind == ReplayBacklog.Kind.NEW) {
                 newest.put(Offsets.partitionOf(record), record);
             }
-            Position position = kind == ReplayBacklog.Kind.SEEN ? null : read(record);
+            Position position = kind == ReplayBacklog.Kind.SEEN ? null : read(record, schedule);
             if (position != null) {
-                long tick = schedule.tickAt(position.millis());
+                long tick = tickOf(position, schedule);
                 Origin origin = switch (kind) {
                     case OWED -> Origin.OWED;
                     case PASSED_OVER -> Origin.PASSED_OVER;
@@ -99,9 +101,26 @@ final class PositionsIntake implements Intake {
         return newest.values();
     }
 
-    private @Nullable Position read(SinkRecord record) {
+    /** It goes by the record alone and never by a clock, so that every delivery names the same tick. */
+    private long tickOf(Position position, Schedule schedule) {
+        Long written = position.record().timestamp();
+        return schedule.tickAt(
+                maxAge == null || written == null ? position.millis() : Math.max(written, position.millis()));
+    }
+
+    private @Nullable Position read(SinkRecord record, Schedule schedule) {
         try {
-            return reader.read(record);
+            Position position = reader.read(record);
+            // Not left to the cluster, since a batch of edges has no times.
+            if (maxAge == null
+                    || schedule.allowsAge(tickOf(position, schedule), position.millis(), maxAge.toMillis())) {
+                return position;
+            }
+            tally.refuse(
+                    record,
+                    Outcome.LATE.reason(),
+                    "it was older than " + PositionsSink.MAX_AGE_MS + " at Kafka's timestamp");
+            return null;
         } catch (BadInputException e) {
             tally.refuse(record, Outcome.INVALID.reason(), String.valueOf(e.getMessage()));
             return null;

@@ -7,6 +7,7 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -74,6 +75,7 @@ final class Shipments {
 
     private final TailwatchClient client;
     private final OutcomeTally tally;
+    private final @Nullable Duration maxAge;
     private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
     private final Outage outage = new Outage("Tailwatch to take positions");
     private final List<Sent> sent = new ArrayList<>();
@@ -90,7 +92,8 @@ final class Shipments {
 
     private long oldestEarlyTick = Long.MAX_VALUE;
 
-    Shipments(TailwatchClient client, OutcomeTally tally) {
+    Shipments(TailwatchClient client, OutcomeTally tally, @Nullable Duration maxAge) {
+        this.maxAge = maxAge;
         this.client = client;
         this.tally = tally;
     }
@@ -154,16 +157,19 @@ final class Shipments {
         if (kind.coordinates) {
             return client.send(
                     new CoordinateBatch(
-                            kind.tick,
-                            positions.stream()
-                                    .map(position -> Objects.requireNonNull(position.coordinates()))
-                                    .toList()),
+                            kind.tick, positions.stream().map(this::fixOf).toList(), maxAge),
                     soFar);
         }
         PositionBatch.Builder batch = new PositionBatch.Builder(kind.tick);
         positions.forEach(
                 position -> batch.add(position.vehicle(), position.name(), position.edge(), position.offsetDm()));
         return client.send(batch.build(), soFar);
+    }
+
+    /** With its time where that differs from its tick's, so that the cluster's status has the fixes' ages. */
+    private CoordinateBatch.Fix fixOf(Position position) {
+        CoordinateBatch.Fix fix = Objects.requireNonNull(position.coordinates());
+        return maxAge == null ? fix : fix.madeAt(position.millis());
     }
 
     /** Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing. */
@@ -267,7 +273,7 @@ final class Shipments {
             case EARLY -> "its time is over two ticks ahead of the cluster's";
             case EXPIRED -> "its tick has left the log, so nothing tells whether an earlier attempt saved it";
             case CONFLICT -> "the device has another position in that tick";
-            case LATE -> "its tick had closed; see the cluster's --close-delay-ms";
+            case LATE -> "its tick had closed; see " + PositionsSink.MAX_AGE_MS + " and the cluster's --close-delay-ms";
             default -> "a fault hid for too long whether it was saved";
         };
         tally.refuse(position.record(), outcome.reason(), detail);

@@ -28,7 +28,7 @@ class BrokerOutagesTest {
                 TopicPartition partition = StubWorker.partition(0);
                 ends.watch(List.of(partition));
                 List<Long> seeks = new ArrayList<>();
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 BacklogSkipper skipper = new BacklogSkipper(
                         ends, new ReplayBacklog((sought, to) -> seeks.add(to), tally), shipments::timelySurplus);
                 Duration tick = Duration.ofSeconds(1);

@@ -1,12 +1,11 @@
 package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.PositionBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.config.ConfigException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,17 +70,29 @@ class PositionsIntakeTest {
         }
     }
 
-    @Test
-    void carryingIsRefusedWithItsCure() {
-        assertThatThrownBy(() -> worker(Map.of(PositionsSink.CARRY_MS, "5000")))
-                .isInstanceOf(ConfigException.class)
-                .hasMessageContainingAll("--close-delay-ms", "tailwatch.field.time=$timestamp");
+    @ParameterizedTest
+    @ValueSource(strings = {PositionsSink.MAX_AGE_MS, PositionsSink.CARRY_MS})
+    void withAGreatestAgeEveryDeliveryNamesTheTickOfKafkasTimestamp(String setting) throws InterruptedException {
+        long running = NOW / 1000;
+        for (long later : new long[] {0, 1000}) {
+            cluster.clock = () -> NOW + later;
+            cluster.batches.clear();
+            try (StubWorker worker = worker(Map.of(setting, "6000"))) {
+                write(worker, 1, running - 6);
+                write(worker, 2, running - 7);
+                write(worker, 3, running + 1);
+                worker.drain();
+                assertThat(cluster.batches).extracting(PositionBatch::tick).containsOnly(running, running + 1);
+                assertThat(cluster.saved).containsExactlyInAnyOrder(List.of(1L, running), List.of(3L, running + 1));
+                assertThat(worker.refusals).isEqualTo(Map.of("2", "late"));
+            }
+        }
     }
 
     @Test
     void aPositionIsSavedInItsOwnTickOrInNone() throws InterruptedException {
         cluster.lastClosedTick = millis -> OLDEST_OPEN - 1;
-        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "0"))) {
+        try (StubWorker worker = worker(Map.of())) {
             write(worker, 1, OLDEST_OPEN);
             write(worker, 2, OLDEST_OPEN - 1);
             worker.drain();

@@ -33,7 +33,7 @@ class ShipmentsTest {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
                     OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 send(shipments, 8, 9, 10);
                 shipments.setAsideBefore(10);
                 assertThat(shipments.size()).isEqualTo(1);
@@ -54,7 +54,7 @@ class ShipmentsTest {
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
                 OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-            Shipments shipments = new Shipments(client, tally);
+            Shipments shipments = new Shipments(client, tally, null);
             long half = 5000;
             long ticks = Shipments.MOST_SET_ASIDE / half + 1;
             SinkRecord record = Records.of("{}");
@@ -93,7 +93,7 @@ class ShipmentsTest {
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
                 OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-            Shipments shipments = new Shipments(client, tally);
+            Shipments shipments = new Shipments(client, tally, null);
             send(
                     shipments,
                     LongStream.generate(() -> 9)
@@ -121,7 +121,7 @@ class ShipmentsTest {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
                     OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 Position position = new Position(Records.of("{}"), null, 1, 8000, null, 3, 0);
                 shipments.add(8, position, Origin.OWED);
                 shipments.add(8, position, Origin.PASSED_OVER);
@@ -152,7 +152,7 @@ class ShipmentsTest {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
                     OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 long sentMillis = cluster.schedule.closeMillis(tick) + (isSentAfterItsClose ? 1 : -1);
                 shipments.add(tick, new Position(Records.of("{}"), null, 1, 1000 * tick, null, 3, 0), origin);
                 shipments.send(cluster.schedule, sentMillis);
@@ -172,7 +172,7 @@ class ShipmentsTest {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
                     OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 ReplayBacklog replayBacklog = new ReplayBacklog((partition, offset) -> {}, tally);
                 List<SinkRecord> track = LongStream.range(0, 216_000)
                         .mapToObj(offset -> new SinkRecord("topic", 0, null, null, null, "{}", offset))
@@ -207,7 +207,7 @@ class ShipmentsTest {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
                     OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally);
+                Shipments shipments = new Shipments(client, tally, null);
                 int devices = 100;
                 for (int round = 0; round < 5; round++) {
                     for (int device = 0; device < devices; device++) {

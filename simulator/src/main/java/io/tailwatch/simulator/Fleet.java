@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Moves vehicles along their routes, a second at a time. At each destination a vehicle changes to another of the
- * city's route trees, whose hubs lie elsewhere, so its way is a chain of shortest routes.
+ * city's route trees, whose hubs lie elsewhere, so its way is a chain of shortest routes. A <em>direct</em> fleet
+ * has a tree for each of many places, and drives only inward.
  */
 final class Fleet {
     /** The time that a main road takes, stops included, as a share of a side street's. */
@@ -21,7 +22,16 @@ final class Fleet {
     private static final int NO_HOME = -1;
     private static final int NO_STOP = -1;
     private static final int NODES_PER_HUB = 800;
-    private static final int CITY_TREES = 6;
+    private static final int HUB_TREES = 6;
+
+    /** A direct trip heads for one of up to this many places, whose trees take about this many nodes together. */
+    private static final int MOST_GOALS = 120;
+
+    private static final int GOAL_TREE_NODES = 40_000_000;
+
+    /** Any part of a shortest route is one too, so a direct trip may end anywhere on its way. This is its mean length. */
+    private static final int DIRECT_TRIP_DM = 50_000;
+
     private static final int DM_BETWEEN_STOPS = 6000;
     private static final int LONGEST_STOP_TICKS = 30;
     private static final int LONGEST_QUEUE_DM = 300;
@@ -39,6 +49,8 @@ final class Fleet {
 
     private final RoadGraph graph;
     private final boolean allExpress;
+    private final boolean direct;
+    private final int cityTrees;
     private final SplittableRandom random;
     /** The city's trees, then any added ones. A vehicle on an added tree stays on it. */
     private final List<RouteTree> trees;
@@ -59,13 +71,16 @@ final class Fleet {
     Fleet(
             RoadGraph graph,
             boolean allExpress,
+            boolean direct,
             int size,
             IntPredicate inhabited,
             SplittableRandom routes,
             SplittableRandom random) {
         this.graph = graph;
         this.allExpress = allExpress;
+        this.direct = direct;
         this.random = random;
+        cityTrees = direct ? Math.clamp(GOAL_TREE_NODES / graph.nodeCount(), HUB_TREES, MOST_GOALS) : HUB_TREES;
         tree = new byte[size];
         leg = new Leg[size];
         home = new int[size];
@@ -79,10 +94,11 @@ final class Fleet {
         waitTicks = new byte[size];
         Arrays.fill(home, NO_HOME);
         int[] places = IntStream.range(0, graph.nodeCount()).filter(inhabited).toArray();
-        List<int[]> hubs = Stream.generate(() -> routes.ints(1 + places.length / NODES_PER_HUB, 0, places.length)
-                        .map(i -> places[i])
-                        .toArray())
-                .limit(CITY_TREES)
+        List<int[]> hubs = Stream.generate(
+                        () -> routes.ints(direct ? 1 : 1 + places.length / NODES_PER_HUB, 0, places.length)
+                                .map(i -> places[i])
+                                .toArray())
+                .limit(cityTrees)
                 .toList();
         trees = new ArrayList<>(hubs.parallelStream()
                 .map(sources -> new RouteTree(graph, new ShortestPaths(graph, sources), inhabited))
@@ -91,9 +107,9 @@ final class Fleet {
 
     /** Spreads the vehicles from the first up to the end over the city, in map order, which makes driving them cache-friendly. */
     void spreadOverCity(int first, int end) {
-        for (int t = 0; t < CITY_TREES; t++) {
+        for (int t = 0; t < cityTrees; t++) {
             spread(
-                    IntStream.iterate(first + t, v -> v < end, v -> v + CITY_TREES)
+                    IntStream.iterate(first + t, v -> v < end, v -> v + cityTrees)
                             .toArray(),
                     t);
         }
@@ -115,7 +131,11 @@ final class Fleet {
 
     /** Puts a vehicle on a route to or from this node, and keeps its later routes near it. */
     void settle(int vehicle, int node) {
-        int treeNumber = random.nextInt(CITY_TREES);
+        int treeNumber = random.nextInt(cityTrees);
+        if (direct) {
+            place(vehicle, treeNumber, node);
+            return;
+        }
         IntArrayList route = trees.get(treeNumber).routeToHub(node);
         place(vehicle, treeNumber, route.getInt(random.nextInt(Math.max(1, route.size() - 1))));
         home[vehicle] = node;
@@ -124,7 +144,7 @@ final class Fleet {
     void place(int vehicle, int treeNumber, int node) {
         int inward = trees.get(treeNumber).inward(node);
         tree[vehicle] = (byte) treeNumber;
-        leg[vehicle] = random.nextBoolean() ? Leg.INWARD : Leg.OUTWARD;
+        leg[vehicle] = direct || random.nextBoolean() ? Leg.INWARD : Leg.OUTWARD;
         enter(vehicle, node, inward == RouteTree.ARRIVED ? anyEdge(node) : inward);
         forward[vehicle] ^= leg[vehicle] == Leg.OUTWARD;
         boolean stopped = !allExpress && random.nextDouble() < STOPPED_SHARE;
@@ -145,7 +165,7 @@ final class Fleet {
     /** The vehicle goes back to the city's routes, near where it is now. */
     void stayHere(int vehicle) {
         home[vehicle] = nodeAhead(vehicle);
-        tree[vehicle] = (byte) random.nextInt(CITY_TREES);
+        tree[vehicle] = (byte) random.nextInt(cityTrees);
         leg[vehicle] = Leg.INWARD;
     }
 
@@ -174,6 +194,9 @@ final class Fleet {
     }
 
     private int nextEdge(int vehicle, int node) {
+        if (direct) {
+            return nextDirectEdge(vehicle, node);
+        }
         RouteTree routes = trees.get(tree[vehicle]);
         if (leg[vehicle] != Leg.OUTWARD) {
             if (routes.inward(node) != RouteTree.ARRIVED) {
@@ -185,7 +208,7 @@ final class Fleet {
         if (outward != RouteTree.ARRIVED) {
             return outward;
         }
-        if (tree[vehicle] < CITY_TREES) {
+        if (tree[vehicle] < cityTrees) {
             tree[vehicle] = (byte) nextTree(vehicle, node);
         }
         leg[vehicle] = Leg.INWARD;
@@ -193,10 +216,19 @@ final class Fleet {
         return anyEdge(node);
     }
 
+    private int nextDirectEdge(int vehicle, int node) {
+        int inward = trees.get(tree[vehicle]).inward(node);
+        if (inward != RouteTree.ARRIVED && random.nextInt(DIRECT_TRIP_DM) >= lengthDm[vehicle]) {
+            return inward;
+        }
+        tree[vehicle] = (byte) nextTree(vehicle, node);
+        return anyEdge(node);
+    }
+
     private int nextTree(int vehicle, int node) {
-        int best = (tree[vehicle] + 1 + random.nextInt(CITY_TREES - 1)) % CITY_TREES;
+        int best = (tree[vehicle] + 1 + random.nextInt(cityTrees - 1)) % cityTrees;
         if (home[vehicle] != NO_HOME) {
-            for (int other = 0; other < CITY_TREES; other++) {
+            for (int other = 0; other < cityTrees; other++) {
                 if (other != tree[vehicle] && hubFromHome(vehicle, other, node) < hubFromHome(vehicle, best, node)) {
                     best = other;
                 }

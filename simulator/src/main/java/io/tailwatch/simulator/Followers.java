@@ -27,7 +27,9 @@ public record Followers(int oneRiderIn, int minLagTicks, int maxLagTicks, Manner
 
     /** Those that a scenario has unless others are asked for. */
     public static Followers of(Scenario scenario) {
-        return scenario == Scenario.TAILS ? new Followers(10, 20, 45, Manner.WANDERING_TAIL) : DEFAULT;
+        return scenario == Scenario.TAILS || scenario == Scenario.SHORT_ROUTES
+                ? new Followers(10, 20, 45, Manner.WANDERING_TAIL)
+                : DEFAULT;
     }
 
     int lagTicks(int follower) {

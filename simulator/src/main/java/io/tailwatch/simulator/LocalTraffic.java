@@ -106,7 +106,13 @@ final class LocalTraffic {
         inhabited = countryside == null ? area.destinations() : countryside::inhabited;
         SplittableRandom routes = city.split();
         fleet = new Fleet(
-                graph, area.isMotorway(), vehicles, inhabited, routes, variant == 0 ? routes : random.split());
+                graph,
+                area.isMotorway(),
+                scenario == Scenario.SHORT_ROUTES,
+                vehicles,
+                inhabited,
+                routes,
+                variant == 0 ? routes : random.split());
         fleet.spreadOverCity(firstOrdinary, vehicles);
         if (area.isMotorway()) {
             fleet.spreadOverCity(0, riderCount);

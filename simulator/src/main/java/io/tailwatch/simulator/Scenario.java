@@ -43,7 +43,9 @@ public enum Scenario {
     /** In each city and between them, phones share cars and report every 1 to 5 ticks. Crowds gather, and demand jumps. */
     COUNTRY_NIGHT,
     /** Followers stay 20 to 45 ticks back. Their lags wander, they wait at lights, and they take side streets. */
-    TAILS;
+    TAILS,
+    /** Such followers, and everyone takes the shortest route to a place across town, so strangers share long stretches. */
+    SHORT_ROUTES;
 
     boolean has(Scenario feature) {
         return this == feature

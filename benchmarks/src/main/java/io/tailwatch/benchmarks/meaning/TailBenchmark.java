@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /**
  * Prints how often a wandering tail is found, by one list and by counting lists, and how long strangers stay listed. The
  * arguments are a graph folder, a scenario in which riders keep their ids, the numbers of vehicles and riders, and a seed.
+ * With a {@link PhoneTicks.Sending} after those the positions come from phones, whose uploads {@code overlap} if that word follows.
  */
 public final class TailBenchmark {
     private static final Window WINDOW = new Window(60);
@@ -56,8 +57,8 @@ public final class TailBenchmark {
     private TailBenchmark() {}
 
     public static void main(String[] args) {
-        if (args.length != 5) {
-            System.err.println("usage: TailBenchmark GRAPH_FOLDER SCENARIO VEHICLES RIDERS SEED");
+        if (args.length < 5 || args.length > 7) {
+            System.err.println("usage: TailBenchmark GRAPH_FOLDER SCENARIO VEHICLES RIDERS SEED [SENDING [overlap]]");
             System.exit(2);
         }
         RoadIndex roads = RoadIndexes.open(Path.of(args[0]));
@@ -68,6 +69,14 @@ public final class TailBenchmark {
                 Integer.parseInt(args[3]),
                 Long.parseLong(args[4]),
                 FOLLOWERS);
+        PhoneTicks phones = args.length == 5
+                ? null
+                : new PhoneTicks(
+                        roads.graph(),
+                        traffic::next,
+                        PhoneTicks.Sending.valueOf(args[5]),
+                        args.length == 7,
+                        Long.parseLong(args[4]));
         Engine engine = new PredictingEngine(roads, WINDOW);
         engine.keepAtMost(Runtime.getRuntime().maxMemory() / 3);
         long[] riders = traffic.riders();
@@ -80,7 +89,7 @@ public final class TailBenchmark {
                 "| Riders | Minutes | Followed | Same tick, top 10 | Trail, top 10 | Counted, first | Counted, top 3"
                         + " | Follower stayed | Unfollowed, a stranger stayed |");
         for (int tick = 0; tick < COUNT_FROM + 60 * MINUTES.getLast(); tick++) {
-            shard.close(traffic.next(tick));
+            shard.close(phones == null ? traffic.next(tick) : phones.close(tick));
             RegionView everything = new RegionView(tick, WINDOW.epochOf(tick), RegionMap.even(1, new int[] {0}));
             engine.beginLoad(tick, Workers.INLINE);
             roster.apply(everything, shard.replies(roster, everything), engine, Workers.INLINE);
@@ -94,7 +103,11 @@ public final class TailBenchmark {
                         .toList();
                 print("Downtown", counted / 60, those(outcomes, Outcome::downtown));
                 print("Elsewhere", counted / 60, those(outcomes, each -> !each.downtown()));
+                print("All", counted / 60, outcomes);
             }
+        }
+        if (phones != null) {
+            System.out.println(phones);
         }
     }
 

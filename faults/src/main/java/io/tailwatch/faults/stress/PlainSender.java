@@ -2,6 +2,8 @@ package io.tailwatch.faults.stress;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.CoordinateBatch;
+import io.tailwatch.client.PositionsJsonWriter;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * Sends positions as a simple program behind a load balancer would: a fixed number of requests at a time, oldest first, one
@@ -32,24 +35,35 @@ public final class PlainSender implements AutoCloseable {
     }
 
     public CompletableFuture<Receipt> send(PositionBatch batch) {
-        return CompletableFuture.supplyAsync(() -> new Receipt(batch.tick(), outcomesOf(batch)), connections);
+        return batch.hasNames()
+                ? send(
+                        batch.tick(),
+                        batch.size(),
+                        PositionBatchCodec.NAMED_MEDIA_TYPE,
+                        () -> PositionBatchCodec.encodeNamed(batch))
+                : send(
+                        batch.tick(),
+                        batch.size(),
+                        PositionBatchCodec.MEDIA_TYPE,
+                        () -> PositionBatchCodec.encode(batch));
     }
 
-    private byte[] outcomesOf(PositionBatch batch) {
+    public CompletableFuture<Receipt> send(CoordinateBatch batch) {
+        return send(batch.tick(), batch.fixes().size(), "application/json", () -> PositionsJsonWriter.write(batch));
+    }
+
+    private CompletableFuture<Receipt> send(long tick, int size, String type, Supplier<byte[]> body) {
+        return CompletableFuture.supplyAsync(() -> new Receipt(tick, outcomesOf(size, type, body.get())), connections);
+    }
+
+    private byte[] outcomesOf(int size, String type, byte[] request) {
         Optional<String> reply;
         try {
-            reply = batch.hasNames()
-                    ? caller.call(
-                            "POST",
-                            "/v1/positions",
-                            PositionBatchCodec.NAMED_MEDIA_TYPE,
-                            PositionBatchCodec.encodeNamed(batch))
-                    : caller.call(
-                            "POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(batch));
+            reply = caller.call("POST", "/v1/positions", type, request);
         } catch (InterruptedException stopped) {
             throw new CompletionException(stopped);
         }
-        byte[] codes = new byte[batch.size()];
+        byte[] codes = new byte[size];
         Arrays.fill(codes, (reply.isPresent() ? Outcome.ACCEPTED : Outcome.UNKNOWN).code());
         reply.map(body -> Json.read(body.getBytes(StandardCharsets.UTF_8), JsonNode.class))
                 .ifPresent(body -> body.required("rejected")

@@ -28,6 +28,7 @@ final class Pages {
             "unseen.js",
             "incident.js",
             "ids.js",
+            "fleet.js",
             "dom.js",
             "roads.js",
             "rider.js",

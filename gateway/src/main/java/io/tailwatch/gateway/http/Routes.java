@@ -124,20 +124,20 @@ final class Routes {
         api.post("/v1/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit")
-                .handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
+                .handler(access.with(Right.WATCH, json(audit.ofRead(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
-        api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
+        api.get("/v1/queries/version").handler(access.with(Right.WATCH, json(_ -> queries.version())));
         api.put("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE))
-                .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
+                .handler(access.toChangeAQuery(json(audit.of(queries::put))));
         api.get("/v1/queries/:id", NamedQuery.parameters())
-                .handler(access.with(Right.QUERY, json(audit.of(queries::get))));
+                .handler(access.with(Right.WATCH, json(audit.of(queries::get))));
         api.delete("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE, ApiNames.AS_OF))
-                .handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
+                .handler(access.toChangeAQuery(json(audit.of(queries::delete))));
         api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.parameters()))
                 .handler(results::inTurn)
-                .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
+                .handler(access.withQueryTokenOr(Right.WATCH, audit.ofStream(results::ofQuery)));
         Replies.Endpoint issue = request -> access.issue(request, queries::sync);
         api.post("/v1/queries/:id/token", NamedQuery.parameters("seconds", "origin", "paths"))
                 .handler(access.with(
@@ -146,13 +146,13 @@ final class Routes {
                                 .answer(request))));
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
-                .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
+                .handler(access.with(Right.WATCH, audit.ofStream(results::ofFeed)));
         api.get("/v1/feeds/:feed/queries", "limit")
-                .handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
+                .handler(access.with(Right.WATCH, json(audit.ofRead(queries::ofFeed))));
         api.delete("/v1/feeds/:feed/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.post("/v1/changes").handler(access.with(Right.QUERY, json(audit.of(changes::post))));
-        api.get("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(queries::floor)));
+        api.get("/v1/feeds/:feed/floor").handler(access.with(Right.WATCH, json(queries::floor)));
         api.put("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(audit.of(changes::raiseFloor))));
         api.get("/v1/vehicles/:id/path", "coordinates")
                 .handler(access.withQueryTokenOr(
@@ -165,10 +165,10 @@ final class Routes {
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
         api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
         api.get(Switch.EDGES_PATH).handler(access.withServerPassOr(Right.EXPORT, switches::edges));
-        api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
-        api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
-        api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
-        api.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
+        api.get("/v1/map/bounds").handler(access.with(Right.WATCH, json(_ -> map.bounds())));
+        api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.WATCH, json(map::roads)));
+        api.get("/v1/map/regions").handler(access.with(Right.WATCH, json(_ -> map.regions())));
+        api.get("/v1/status").handler(access.withAnyRight(json(operator::status)));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
         api.probe("/healthz").handler(json(_ -> OperatorRoutes.health()));
         api.probe("/readyz")

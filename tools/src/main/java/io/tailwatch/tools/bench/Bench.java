@@ -1,9 +1,13 @@
 package io.tailwatch.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.CoordinateBatch;
+import io.tailwatch.client.LatestFixes;
+import io.tailwatch.client.LatestFixes.Placed;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.client.Subscription;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.client.TickChooser;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
@@ -12,6 +16,9 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.Snapper;
+import io.tailwatch.simulator.Phones;
+import io.tailwatch.simulator.Receivers;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.TickCosts;
@@ -34,6 +41,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +65,9 @@ public final class Bench {
     private final List<Tally> tallies;
     private final Faults faults = new Faults();
     private final SentPositions sent = new SentPositions();
+    private final SentUploads uploads = new SentUploads();
+    private final UploadCounts uploadCounts;
+    private final Coordinates coordinates;
     private final ResultChecker checker;
     private final Samples samples;
     private final Resender resender;
@@ -106,25 +118,27 @@ public final class Bench {
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
         cityShares = new CityShares(plan, graph, traffic.cities());
-        resender = new Resender(client::send, schedule, clock, sent);
+        coordinates = new Coordinates(graph, schedule.tickMillis());
+        uploadCounts = new UploadCounts(schedule);
+        resender = new Resender(inForm(client::send, client::send), schedule, clock, sent);
     }
 
-    public void drive(PositionLoad.Sender sender) throws InterruptedException {
+    /** Phones' uploads go through the client library, whatever the senders are. */
+    public void drive(PositionLoad.Sender edges, Function<CoordinateBatch, CompletableFuture<Receipt>> fixes)
+            throws InterruptedException {
         PartTraffic traffic = Objects.requireNonNull(unsentTraffic, "a run can be driven only once");
         unsentTraffic = null;
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Subscription> subscriptions = new ArrayList<>();
         try {
-            Future<?> load = start(
-                    threads,
-                    () -> new PositionLoad(
-                                    workload.names() ? inParallel(sender, threads) : sender,
-                                    schedule,
-                                    clock,
-                                    workload.batchSize(),
-                                    workload.mobileDelay(),
-                                    new PositionObserver())
-                            .run(traffic::next, plan.firstTick(), plan.lastTick()));
+            PositionLoad.Sender sender = inForm(edges, fixes);
+            Future<?> load = start(threads, () -> {
+                if (workload.reports().areFromPhones()) {
+                    sendUploads(traffic);
+                } else {
+                    sendPositions(traffic, sender, threads);
+                }
+            });
             var _ = start(threads, () -> clock.follow(client, this::noteServersDown));
             for (int i = 0; i < Resender.AT_ONCE; i++) {
                 var _ = start(threads, resender::work);
@@ -156,6 +170,30 @@ public final class Bench {
             threads.shutdownNow();
             bookkeeper.shutdownNow();
         }
+    }
+
+    private PositionLoad.Sender inForm(
+            PositionLoad.Sender edges, Function<CoordinateBatch, CompletableFuture<Receipt>> fixes) {
+        return workload.reports() == Reports.EDGES ? edges : batch -> fixes.apply(coordinates.of(batch));
+    }
+
+    private void sendPositions(PartTraffic traffic, PositionLoad.Sender sender, Executor threads)
+            throws InterruptedException {
+        boolean isCostly = workload.names() || workload.reports() != Reports.EDGES;
+        new PositionLoad(
+                        isCostly ? inParallel(sender, threads) : sender,
+                        schedule,
+                        clock,
+                        workload.batchSize(),
+                        workload.mobileDelay(),
+                        new PositionObserver())
+                .run(traffic::next, plan.firstTick(), plan.lastTick());
+    }
+
+    private void sendUploads(PartTraffic traffic) throws InterruptedException {
+        var sender = new LatestFixes(client, Duration.ofMillis(Phones.MAX_AGE_TICKS * schedule.tickMillis()));
+        new PhoneLoad(sender, schedule, clock, workload, coordinates, new UploadObserver())
+                .run(traffic::next, plan.firstTick(), plan.lastTick());
     }
 
     /** Writing a city's names takes more than a core, since each is a cache miss. */
@@ -262,6 +300,12 @@ public final class Bench {
 
     public List<String> figures() {
         List<String> lines = new ArrayList<>(report().lines());
+        if (workload.reports().areFromPhones()) {
+            lines.addAll(uploadCounts.lines(
+                    tick -> tick > plan.lastTick() || tally(tick).results() == 0
+                            ? Double.NaN
+                            : Tally.millis(tally(tick).latency, 50)));
+        }
         lines.addAll(cityShares.lines());
         if (workload.hasSurge()) {
             lines.add(BenchReport.line("Surge", "%s", surge.describe(Disturbance.among(plan.firstTick(), tallies))));
@@ -293,17 +337,62 @@ public final class Bench {
         List<Disturbance> disturbances =
                 workload.part().isWhole() ? Disturbance.among(plan.firstTick(), tallies) : List.of();
         List<Result> chosen = samples.choose(
-                tick -> tick >= firstKnowableTick && !sent.isInDoubt(tick - 2L * window, tick), disturbances);
+                tick -> tick >= firstKnowableTick
+                        && !sent.isInDoubt(tick - 2L * window, tick)
+                        && !uploads.isInDoubt(tick - 2L * window, tick),
+                disturbances);
         if (!chosen.isEmpty()) {
-            new SampleCheck(plan, graph, window, faults).run(chosen, workload.newTraffic(graph), sent);
+            compare(chosen);
         }
-        return report().verdict(
-                        sent.describeDoubts(), chosen.size(), Samples.describe(chosen, plan, disturbances), faults);
+        String doubts = workload.reports().areFromPhones() ? uploads.describeDoubts() : sent.describeDoubts();
+        return report().verdict(doubts, chosen.size(), Samples.describe(chosen, plan, disturbances), faults);
+    }
+
+    private void compare(List<Result> chosen) {
+        SampleCheck check = new SampleCheck(plan, graph, window, faults);
+        PartTraffic traffic = workload.newTraffic(graph);
+        if (workload.reports() == Reports.EDGES) {
+            check.run(chosen, traffic::next, sent::accepted);
+            return;
+        }
+        Snapper snapper = new Snapper(graph);
+        UnaryOperator<PositionBatch> snap = batch -> new Receivers(graph).snapped(batch, snapper);
+        if (workload.reports().areFromPhones()) {
+            check.run(chosen, uploads.saved(traffic::next, snap), UnaryOperator.identity());
+        } else {
+            check.run(chosen, traffic::next, tick -> snap.apply(sent.accepted(tick)));
+        }
     }
 
     /** Whether no answer was wrong, missing, repeated or out of order. Stale ones are no fault. */
     public boolean isFaultless() {
         return faults.count() == 0;
+    }
+
+    private final class UploadObserver implements PhoneLoad.Observer {
+        @Override
+        public void generated(PositionBatch tick) {
+            uploads.generated(tick);
+        }
+
+        @Override
+        public void settled(List<PhoneLoad.Arrived> batch, List<Placed> outcomes, long dueMillis, long lagMillis) {
+            uploads.settled(batch, outcomes);
+            long tick = schedule.tickAt(dueMillis);
+            if (tick >= plan.firstMeasuredTick()) {
+                uploadCounts.add(batch, outcomes);
+            }
+            List<Placed> sentOn = outcomes.stream()
+                    .filter(placed -> placed.tick() != TickChooser.NONE)
+                    .toList();
+            byte[] codes = new byte[sentOn.size()];
+            for (int i = 0; i < codes.length; i++) {
+                codes[i] = sentOn.get(i).outcome().code();
+            }
+            boolean leftInTime = lagMillis < schedule.tickMillis();
+            tally(tick).sent(codes.length, new PositionLoad.Departure(1000 * lagMillis, true, leftInTime));
+            tally(tick).acknowledged(new Receipt(tick, codes), 1000 * (clock.millis() - dueMillis));
+        }
     }
 
     private final class PositionObserver implements PositionLoad.Observer {

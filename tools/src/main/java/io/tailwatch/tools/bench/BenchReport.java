@@ -60,11 +60,12 @@ final class BenchReport {
         List<String> lines = new ArrayList<>();
         lines.add(line(
                 "Load",
-                "%,d vehicles, %,d %squeries%s, k = %d, %s, seed %d; %d ticks after %d of warm-up",
+                "%,d vehicles, %,d %squeries%s%s, k = %d, %s, seed %d; %d ticks after %d of warm-up",
                 workload.vehicles(),
                 workload.queries(),
                 workload.measure() == Measure.TRAIL ? "trail " : "",
                 workload.names() ? " with names" : "",
+                workload.reports() == Reports.EDGES ? "" : ", " + nameOf(workload.reports()),
                 workload.k(),
                 nameOf(workload.scenario()),
                 workload.seed(),

@@ -15,6 +15,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +41,7 @@ final class SampleCheck {
     }
 
     /** Generating, storing and answering overlap. {@code traffic} must be new, and seeded as the run's was. */
-    void run(List<Result> samples, PartTraffic traffic, SentPositions sent) {
+    void run(List<Result> samples, LongFunction<PositionBatch> traffic, UnaryOperator<PositionBatch> saved) {
         Map<Long, List<Result>> byTick = samples.stream().collect(Collectors.groupingBy(Result::tick));
         Measure longest = Measure.longestOf(plan.queries());
         long lastTick = samples.stream().mapToLong(Result::tick).max().orElse(plan.firstTick() - 1);
@@ -48,14 +50,14 @@ final class SampleCheck {
         Deque<CompletableFuture<Void>> answering = new ArrayDeque<>();
         try (ProgressBar progress = new ProgressBar("Checking against the oracle", lastTick - plan.firstTick() + 1)) {
             for (long tick = plan.firstTick(); tick <= lastTick; tick++) {
-                PositionBatch positions = traffic.next(tick);
+                PositionBatch positions = traffic.apply(tick);
                 storedEarlier.join();
                 storedEarlier = stored;
                 if (answering.size() > LAG_TICKS) {
                     answering.removeFirst().join();
                 }
                 stored = CompletableFuture.allOf(stored, CompletableFuture.runAsync(() -> {
-                    oracle.add(sent.accepted(positions));
+                    oracle.add(saved.apply(positions));
                     oracle.forgetBefore(longest.oldestNeededBy(positions.tick() - LAG_TICKS, window) - 2);
                 }));
                 List<Result> due = byTick.getOrDefault(tick, List.of());

@@ -42,7 +42,8 @@ public record Workload(
         int samples,
         BenchPart part,
         Measure measure,
-        boolean names) {
+        boolean names,
+        Reports reports) {
     public static final int ANY_CITY = 0;
 
     public Workload {
@@ -54,9 +55,12 @@ public record Workload(
         ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
         ClusterSettings.requireRange("--surge", surge, 0, 2_000_000);
         ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
+        if (mobileDelay && reports.areFromPhones()) {
+            throw new BadInputException("phones have their own delays: leave out --mobile-delay");
+        }
         if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && (streams + churn > 0 || names))) {
             throw new BadInputException(
-                    "with --part, each part needs a vehicle and a query, and there is no --streams, --churn or --names");
+                    "with --part, each part needs a vehicle and a query, and there is no --streams, --churn, --names or phones");
         }
     }
 

@@ -52,7 +52,8 @@ class BenchChecksTest {
             32,
             BenchPart.WHOLE,
             Measure.SAME_TICK,
-            false);
+            false,
+            Reports.EDGES);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -110,7 +111,8 @@ class BenchChecksTest {
                 32,
                 BenchPart.WHOLE,
                 Measure.SAME_TICK,
-                true);
+                true,
+                Reports.EDGES);
         QueryPlan named = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Query asked = named.queries().getFirst();
         String ride = asked.names().query();
@@ -160,7 +162,7 @@ class BenchChecksTest {
         Faults faults = new Faults();
         List<Result> chosen = samples.choose(tick -> !sent.isInDoubt(FIRST, tick), List.of());
         assertThat(chosen).hasSize(4);
-        new SampleCheck(plan, GRAPH, WINDOW, faults).run(chosen, WORKLOAD.newTraffic(GRAPH), sent);
+        new SampleCheck(plan, GRAPH, WINDOW, faults).run(chosen, WORKLOAD.newTraffic(GRAPH)::next, sent::accepted);
         return faults.count();
     }
 
@@ -197,7 +199,8 @@ class BenchChecksTest {
                 12,
                 BenchPart.WHOLE,
                 Measure.SAME_TICK,
-                false);
+                false,
+                Reports.EDGES);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Samples samples = new Samples(wide, workload.samples(), 1);
         List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
@@ -243,7 +246,8 @@ class BenchChecksTest {
                 0,
                 BenchPart.WHOLE,
                 Measure.SAME_TICK,
-                false);
+                false,
+                Reports.EDGES);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Surge surge = new Surge(surging);
         List<Query> own = surging.queries().stream()

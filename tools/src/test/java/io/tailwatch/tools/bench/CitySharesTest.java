@@ -42,7 +42,8 @@ class CitySharesTest {
                 0,
                 BenchPart.WHOLE,
                 Measure.SAME_TICK,
-                false);
+                false,
+                Reports.EDGES);
         return new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
     }
 

@@ -47,7 +47,8 @@ class SplitRunTest {
                 64,
                 new BenchPart(index, PARTS, 1),
                 Measure.SAME_TICK,
-                false);
+                false,
+                Reports.EDGES);
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */
@@ -74,7 +75,8 @@ class SplitRunTest {
         Faults faults = new Faults();
         List<Result> chosen = samples.choose(_ -> true, List.of());
         assertThat(chosen).hasSize(64);
-        new SampleCheck(plan, GRAPH, WINDOW, faults).run(chosen, workload(index).newTraffic(GRAPH), sent);
+        new SampleCheck(plan, GRAPH, WINDOW, faults)
+                .run(chosen, workload(index).newTraffic(GRAPH)::next, sent::accepted);
         return faults.count();
     }
 

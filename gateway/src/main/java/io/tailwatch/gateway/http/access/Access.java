@@ -34,7 +34,11 @@ public final class Access {
     public record Caller(Tokens.Token token, @Nullable Grant grant) {}
 
     /** With no right, any token of the file will do. */
-    private record Need(@Nullable Right right, boolean takesGrant) {}
+    private record Need(@Nullable Right right, boolean takesGrant) {
+        boolean isMetBy(List<Right> rights) {
+            return right == null || rights.contains(right) || (right == Right.WATCH && rights.contains(Right.QUERY));
+        }
+    }
 
     /** @param authority behind the caller's certificate, if that is another cluster's server */
     private record Pass(Caller caller, Need need, @Nullable X509Certificate authority) {}
@@ -75,6 +79,21 @@ public final class Access {
 
     public Handler<RoutingContext> withAnyRight(Handler<RoutingContext> handler) {
         return guarded(new Need(null, false), handler);
+    }
+
+    /** For a change of the query that the request names. The handler must call {@link OwnQueries#requireFeed} for one that it adds. */
+    public Handler<RoutingContext> toChangeAQuery(Handler<RoutingContext> handler) {
+        return with(Right.WATCH, request -> {
+            OwnQueries.prefixOf(request).ifPresent(prefix -> {
+                String name = NamedQuery.of(request).id().name();
+                if (name == null || !name.startsWith(prefix)) {
+                    throw forbidden(
+                            request,
+                            "this needs a token with the right 'query', unless the query's name begins with " + prefix);
+                }
+            });
+            handler.handle(request);
+        });
     }
 
     /** The handler must keep a caller with a {@link #grantOf grant} to what that allows. */
@@ -226,9 +245,12 @@ public final class Access {
         if (grant != null && need.right() == Right.VEHICLES && !grant.paths()) {
             return "this token reads no paths; one with the right 'vehicles' must ask for it with paths=true";
         }
-        return need.right() == null || caller.token().rights().contains(need.right())
-                ? null
-                : "this needs a token with the right '" + need.right().label() + "'";
+        if (need.isMetBy(caller.token().rights())) {
+            return null;
+        }
+        Right right = Objects.requireNonNull(need.right());
+        return "this needs a token with the right " + (right == Right.WATCH ? "'query' or '" : "'") + right.label()
+                + "'";
     }
 
     private static @Nullable String bearerOf(HttpServerRequest request) {

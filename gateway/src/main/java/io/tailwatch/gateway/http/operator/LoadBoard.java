@@ -68,7 +68,7 @@ public final class LoadBoard {
                         / 100.0,
                 now.onTime - before.onTime,
                 now.stale - before.stale,
- now.fixes.minus(before.fixes));
+                now.fixes.minus(before.fixes));
         parts.liveness().gossip(SUBJECT, Json.write(load));
     }
 

@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.access.OwnQueries;
 import io.tailwatch.gateway.http.positions.FixCounts;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
@@ -20,6 +21,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -68,10 +70,12 @@ public final class OperatorRoutes {
         return CompletableFuture.completedFuture(Map.of("ready", true));
     }
 
-    public CompletableFuture<?> status() {
+    public CompletableFuture<?> status(RoutingContext request) {
+        Optional<String> prefix = OwnQueries.prefixOf(request);
         return CompletableFuture.supplyAsync(
                 () -> {
                     ObjectNode status = Json.MAPPER.valueToTree(parts.status().get());
+                    prefix.ifPresent(text -> status.put("own_query_prefix", text));
                     List<LoadBoard.Load> all = loads.read();
                     FixCounts fixes = all.stream().map(LoadBoard.Load::fixes).reduce(FixCounts.ZERO, FixCounts::plus);
                     return Json.write(status.putPOJO("loads", all).putPOJO("fixes", fixes.summary()));

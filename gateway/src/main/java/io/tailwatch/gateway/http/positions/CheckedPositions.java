@@ -25,12 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record CheckedPositions(
-        long tick,
-        long[] vehicles,
-        long[] points,
-        VehicleNames names,
-        Map<Integer, String> details,
-        FixTimes times) {
+        long tick, long[] vehicles, long[] points, VehicleNames names, Map<Integer, String> details, FixTimes times) {
     /** A body is read in parts of so many positions, which stay in the cache. */
     private static final int PART = 512;
 
@@ -116,15 +111,15 @@ record CheckedPositions(
      */
     static CheckedPositions of(
             PositionBatch batch, VehicleNames names, long[] points, Map<Integer, String> details, RoadGraph graph) {
-        var all =
-                new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, names, details, FixTimes.NONE);
+        var all = new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, names, details, FixTimes.NONE);
         details.keySet().forEach(index -> points[index] = Point.NONE);
         all.noteFaults(batch, batch.size(), 0, graph);
         return all;
     }
 
     CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares) {
-        return new CheckedPositions(tick, vehicles, points, names, details, FixTimes.arrange(batch, points, batchTime, shares));
+        return new CheckedPositions(
+                tick, vehicles, points, names, details, FixTimes.arrange(batch, points, batchTime, shares));
     }
 
     private static long checked(long tick) {

@@ -11,20 +11,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums that say how many fixes count, and how old they are in their first result. They add up over time and servers.
  *
+ * @param withMaxAge those received in batches that are not strict
  * @param timed the accepted fixes that stated their time
  * @param toCloseMs from those times until their ticks closed
  * @param deliveryMs from the close until each of the events was written
  */
-public record FixCounts(long received, long accepted, long timed, long toCloseMs, long events, long deliveryMs) {
-    public static final FixCounts ZERO = new FixCounts(0, 0, 0, 0, 0, 0);
+public record FixCounts(
+        long received, long accepted, long withMaxAge, long timed, long toCloseMs, long events, long deliveryMs) {
+    public static final FixCounts ZERO = new FixCounts(0, 0, 0, 0, 0, 0, 0);
 
     static final String POSITIONS = "tailwatch.positions";
+    static final String WITH_MAX_AGE = "tailwatch.fixes.with.max.age";
     static final String TIMED = "tailwatch.timed.fixes";
     static final String TO_CLOSE = "tailwatch.fix.to.close.seconds";
 
     /** @param toResultMs the mean, or null if no fix stated its time or no result was written */
     public record Summary(
-            long received, long accepted, @Nullable Long toResultMs) {}
+            long received,
+            long accepted,
+            long withMaxAge,
+            @Nullable Long toResultMs) {}
 
     /** Since the server started. */
     public static FixCounts of(MeterRegistry meters) {
@@ -32,6 +38,7 @@ public record FixCounts(long received, long accepted, long timed, long toCloseMs
         return new FixCounts(
                 (long) sum(meters.find(POSITIONS)),
                 (long) sum(meters.find(POSITIONS).tag("outcome", Outcome.ACCEPTED.reason())),
+                (long) sum(meters.find(WITH_MAX_AGE)),
                 (long) sum(meters.find(TIMED)),
                 (long) (1000 * sum(meters.find(TO_CLOSE))),
                 delivery.count(),
@@ -54,6 +61,7 @@ public record FixCounts(long received, long accepted, long timed, long toCloseMs
         return new FixCounts(
                 received + sign * other.received,
                 accepted + sign * other.accepted,
+                withMaxAge + sign * other.withMaxAge,
                 timed + sign * other.timed,
                 toCloseMs + sign * other.toCloseMs,
                 events + sign * other.events,
@@ -62,6 +70,9 @@ public record FixCounts(long received, long accepted, long timed, long toCloseMs
 
     public Summary summary() {
         return new Summary(
-                received, accepted, timed == 0 || events == 0 ? null : toCloseMs / timed + deliveryMs / events);
+                received,
+                accepted,
+                withMaxAge,
+                timed == 0 || events == 0 ? null : toCloseMs / timed + deliveryMs / events);
     }
 }

@@ -59,6 +59,10 @@ final class FixTimes {
         return times;
     }
 
+    boolean isStrict() {
+        return batchTime.isStrict();
+    }
+
     private boolean isBetter(double share, double other) {
         if (Double.isNaN(share) || Double.isNaN(other)) {
             return false;

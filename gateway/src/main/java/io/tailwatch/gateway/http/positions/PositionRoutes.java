@@ -30,7 +30,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +55,7 @@ public final class PositionRoutes {
     private final Counter withheld;
     private final CompletableFuture<Snapper> snapper;
     private final Counter[] byOutcome = new Counter[Outcome.values().length];
-    private final Counter timedFixes;
-    private final Counter secondsToClose;
+    private final FixMeters fixMeters;
     private final Timer acknowledgement;
     private final ArrivalDelays delays = new ArrivalDelays();
     private final Map<String, Long> senderByName = new ConcurrentHashMap<>();
@@ -80,12 +78,7 @@ public final class PositionRoutes {
                     .tag("outcome", outcome.reason())
                     .register(parts.registry());
         }
-        timedFixes = Counter.builder(FixCounts.TIMED)
-                .description("Accepted positions that stated their own time")
-                .register(parts.registry());
-        secondsToClose = Counter.builder(FixCounts.TO_CLOSE)
-                .description("From the times of those positions until their ticks closed")
-                .register(parts.registry());
+        fixMeters = new FixMeters(parts.registry());
         parts.registry().getPrometheusRegistry().register(delays);
         acknowledgement = Timer.builder("tailwatch.ack")
                 .description("From a batch's arrival until its outcomes are known")
@@ -158,7 +151,8 @@ public final class PositionRoutes {
                 .thenApplyAsync(
                         _ -> parts.book()
                                 .currentTick()
-                                .orElseThrow(() -> new Refusal(400, "tick is missing, and the manual clock has none yet")),
+                                .orElseThrow(
+                                        () -> new Refusal(400, "tick is missing, and the manual clock has none yet")),
                         parts.platform().workers(Priority.SAVING));
     }
 
@@ -252,8 +246,7 @@ public final class PositionRoutes {
     }
 
     private CompletableFuture<byte[]> append(long sender, CheckedPositions positions) {
-        return parts.log()
-                .save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names());
+        return parts.log().save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names());
     }
 
     /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */
@@ -287,9 +280,7 @@ public final class PositionRoutes {
         for (int code = 0; code < counts.length; code++) {
             byOutcome[code].increment(counts[code]);
         }
-        DoubleSummaryStatistics toClose = positions.times().millisToClose(outcomes);
-        timedFixes.increment((double) toClose.getCount());
-        secondsToClose.increment(toClose.getSum() / 1000);
+        fixMeters.count(positions.times(), outcomes);
         if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
             note(request, Conflicts.of(positions.vehicles(), outcomes));
         }

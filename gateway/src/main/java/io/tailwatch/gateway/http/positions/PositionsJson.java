@@ -109,7 +109,12 @@ final class PositionsJson {
      * @param runningTick for a batch that names none
      */
     static CompletableFuture<CheckedPositions> read(
-            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick, Supplier<CompletableFuture<Long>> runningTick) {
+            Body json,
+            RoadGraph graph,
+            Schedule schedule,
+            CompletableFuture<Snapper> snapper,
+            LongConsumer onTick,
+            Supplier<CompletableFuture<Long>> runningTick) {
         try (JsonParser in = FACTORY.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
             Long named = body.envelope(onTick);
@@ -176,7 +181,7 @@ final class PositionsJson {
         double[] shares = sharesOfTick(batchTime);
         var batch = new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
         CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
-        return ownTimes.isEmpty() ? all : all.withTimes(batch, batchTime, shares);
+        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares);
     }
 
     private void checkTicks(BatchTime batchTime) {
@@ -196,9 +201,9 @@ final class PositionsJson {
         }
     }
 
-    /** Notes the faults of the times that have none. */
+    /** Notes the faults of the times that have none. Empty if times decide nothing. */
     private double[] sharesOfTick(BatchTime batchTime) {
-        double[] shares = new double[ownTimes.isEmpty() ? 0 : positions.size()];
+        double[] shares = new double[ownTimes.isEmpty() && batchTime.isStrict() ? 0 : positions.size()];
         Arrays.fill(shares, Double.NaN);
         for (StatedTime own : ownTimes) {
             double share = own.time().shareOfTick(batchTime);

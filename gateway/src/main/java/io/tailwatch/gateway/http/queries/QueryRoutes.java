@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http.queries;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.access.OwnQueries;
 import io.tailwatch.gateway.http.queries.QueryParser.Stated;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -60,6 +61,7 @@ public final class QueryRoutes {
                 json -> {
                     Stated stated = QueryParser.readOne(named.id(), json);
                     requireOneVersion(named, stated.asOf().isPresent());
+                    OwnQueries.requireFeed(request, stated.query());
                     return List.of(stated);
                 },
                 (one, since) -> named.addedVersion().isEmpty()

@@ -42,7 +42,7 @@ public record Tokens(
     private static final int MIN_SECRET_CHARS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** No right implies another. */
+    /** Each allows status and metrics too. Otherwise none implies another, but that {@code query} can do all that {@code watch} can. */
     public enum Right {
         POSITIONS,
         QUERY,
@@ -50,7 +50,11 @@ public record Tokens(
         /** To read any vehicle's path. */
         VEHICLES,
         /** To read all saved positions. */
-        EXPORT;
+        EXPORT,
+        /** To read queries, results and the live map. */
+        WATCH,
+        /** Nothing more. */
+        METRICS;
 
         @JsonValue
         public String label() {

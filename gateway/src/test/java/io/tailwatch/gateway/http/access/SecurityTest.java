@@ -154,7 +154,8 @@ class SecurityTest {
                     api.send(method, target, "", "Authorization", "bearer " + secretFor(tokens, right));
             if (method.equals("POST") && target.startsWith("/v1/log/")) {
                 reply.assertRefused(403, "only another cluster's server");
-            } else if (needed.isEmpty() || needed.equals(right.label())) {
+            } else if (needed.isEmpty()
+                    || security.findValues("token").toString().contains(right.label())) {
                 assertThat(reply.status()).as(target).isIn(200, 204, 400);
             } else {
                 reply.assertRefused(403, needed);

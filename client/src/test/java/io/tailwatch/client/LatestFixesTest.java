@@ -1,0 +1,105 @@
+package io.tailwatch.client;
+
+import static io.tailwatch.client.FakeServer.options;
+import static io.tailwatch.client.FakeServer.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.CoordinateBatch.Fix;
+import io.tailwatch.client.LatestFixes.Placed;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LatestFixesTest {
+    private static final Duration MAX_AGE = Duration.ofSeconds(6);
+
+    private final TickChooser chooser = new TickChooser(MAX_AGE);
+
+    private long choose(long timeMillis, long nowMillis) {
+        return chooser.choose(5, timeMillis, Schedule.WALL, nowMillis);
+    }
+
+    @Test
+    void fixesThatArriveTogetherTakeTheOpenTicksInTurn() {
+        assertThat(List.of(
+                        choose(96_000, 100_100),
+                        choose(97_000, 100_150),
+                        choose(98_000, 100_200),
+                        choose(99_000, 100_250)))
+                .containsExactly(99L, 100L, 101L, TickChooser.NONE);
+    }
+
+    @Test
+    void aTickThatIsAboutToCloseIsPassedOver() {
+        assertThat(choose(99_900, 100_400)).isEqualTo(100);
+    }
+
+    @Test
+    void aFixThatIsSentAgainKeepsItsTick() {
+        assertThat(List.of(choose(98_000, 100_600), choose(98_000, 103_000))).containsOnly(100L);
+    }
+
+    @Test
+    void aFixThatTheClusterWillRefuseKeepsNoOtherBack() {
+        assertThat(List.of(choose(500_000, 100_600), choose(50_000, 100_600), choose(99_000, 100_600)))
+                .containsExactly(500L, 100L, 100L);
+    }
+
+    @Test
+    void noVehicleGoesBackHoweverItsFixesOvertakeEachOther() {
+        SplittableRandom random = new SplittableRandom(1);
+        long lastTime = 0;
+        long lastTick = 0;
+        int counted = 0;
+        for (long now = 100_000; now < 10_000_000; now += random.nextInt(4000)) {
+            long time = now - random.nextInt(-2000, 12_000);
+            long tick = choose(time, now);
+            if (tick != TickChooser.NONE && time != lastTime && Schedule.WALL.allowsAge(tick, time, 6000)) {
+                assertThat(time).isGreaterThan(lastTime).isLessThan((tick + 1) * 1000);
+                assertThat(tick).isGreaterThan(lastTick).isGreaterThan(Schedule.WALL.lastClosedAt(now));
+                lastTime = time;
+                lastTick = tick;
+                counted++;
+            }
+        }
+        assertThat(counted).isGreaterThan(1000);
+    }
+
+    @Test
+    void everyRepeatNamesTheTickThatTheClustersClockGave() throws IOException, InterruptedException {
+        List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+        // Ticks of an hour, so that no pause of this test reaches the next.
+        String status = "{'clock':'wall','tick_ms':3600000,'close_delay_ms':500,'now_ms':36001000}";
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestMethod().equals("GET")) {
+                        reply(exchange, 200, status);
+                    } else {
+                        bodies.add(Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class));
+                        reply(exchange, bodies.size() == 1 ? 504 : 200, "{'rejected':[]}");
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
+            LatestFixes fixes = new LatestFixes(client, MAX_AGE);
+            Fix fix = new Fix("cab", 1, 2);
+
+            assertThat(fixes.send(List.of(fix.madeAt(35_997_000), fix.madeAt(35_998_000)))
+                            .join())
+                    .containsExactly(new Placed(TickChooser.NONE, Outcome.CONFLICT), new Placed(10, Outcome.ACCEPTED));
+            assertThatThrownBy(() -> fixes.send(List.of(fix))).hasMessageContaining("has no time");
+        }
+        assertThat(bodies).hasSize(2).containsOnly(bodies.get(0));
+        assertThat(List.of("/tick", "/max_age_ms", "/positions/0/time"))
+                .map(path -> bodies.get(0).at(path).asLong())
+                .containsExactly(10L, 6000L, 35_998_000L);
+    }
+}
