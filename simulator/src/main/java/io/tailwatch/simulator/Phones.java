@@ -21,7 +21,7 @@ public final class Phones {
     private static final int FORGET_TICKS = 64;
     private static final long NEVER_HEARD = -1;
 
-    /** @param index in its tick's batch */
+    /** The fix at this index of its tick's batch, on its way. */
     public record Upload(int index, long madeMillis, long arrivalMillis) {}
 
     private final long tickMillis;
@@ -29,7 +29,7 @@ public final class Phones {
     private final SplittableRandom random;
     private final Long2LongMap nextMillis = new Long2LongOpenHashMap();
 
-    /** @param overlap whether an upload begins while the last is still under way, and so may overtake it */
+    /** With {@code overlap} an upload begins while the last is still under way, and so may overtake it. */
     public Phones(long tickMillis, boolean overlap, long seed) {
         this.tickMillis = tickMillis;
         this.overlap = overlap;

@@ -25,7 +25,7 @@ public record FixCounts(
     static final String TIMED = "tailwatch.timed.fixes";
     static final String TO_CLOSE = "tailwatch.fix.to.close.seconds";
 
-    /** @param toResultMs the mean, or null if no fix stated its time or no result was written */
+    /** The time to a result is the mean. It is null if no fix stated its time, or no result was written. */
     public record Summary(
             long received,
             long accepted,

@@ -69,7 +69,7 @@ class LatestPlacesTest {
 
         assertThat(reply.path("tick").asLong()).isEqualTo(TICK);
         assertThat(outcomes(reply)).isEqualTo(expected);
-        api.cluster.now += 3000;
+        api.cluster.now = TICK * 1000 + 3000;
         assertThat(post(api, "'max_age_ms':" + maxAge + ",'tick':" + TICK, times)
                         .json())
                 .isEqualTo(reply);
@@ -82,7 +82,7 @@ class LatestPlacesTest {
     @Test
     void aRepeatWithNoTickIsANewReport() {
         post(api, "'max_age_ms':6000", "'time':1799999998");
-        api.cluster.now += 1000;
+        api.cluster.now = TICK * 1000 + 1000;
 
         post(api, "'max_age_ms':6000,'tick':null", "'time':1799999998")
                 .assertJson("{'tick':1800000001,'accepted':1,'rejected':[]}");
