@@ -146,7 +146,9 @@ These are simulated tails, 20 to 45 s behind, that wander in lag, wait at lights
 | In a rush hour, on one route with 3,600 others | 2 | 0% | 43% | 57% | 37% | 10% |
 
 A row has at least 400 riders of each kind, so it is good to ±5 points. The last three are the scenarios `SPARSE_REPORTS`, `FLICKER` and `RUSH_HOUR`.
-The last column misled. A separate simulation on two real maps had a stranger stay for five minutes with 22% to 25% of unfollowed riders, and [the manual](../../docs/meaning.md#trail-queries) now gives that.
+The last column misled. A separate simulation on two real maps had a stranger stay for five minutes with 22% to 25% of unfollowed riders. That was one run each on Baltimore (25%) and central Xi'an (22%), and is not in this repository.
+3,000 cars took near-shortest routes and stopped at shared lights. Of 1,000 rides, 300 were given a follower and 150 an innocent car on the same route. Phones reported every 1 to 5 s, 5 to 15 m off. The figure for counting turns is from there too.
+[Fixes as they come](../fixes-as-they-come.md#what-the-list-gains) has the runs on `short-routes`.
 
 ```sh
 ./tailwatch graph generate --intersections 60000 --seed 1 --out town

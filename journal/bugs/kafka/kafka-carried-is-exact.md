@@ -21,4 +21,6 @@ A slot of a path takes the latest position at or before its tick. So no slot has
 
 **How it ended.** The setting was deleted after all, and a value other than 0 is refused with its cures. A longer close delay keeps the van above in its list, and in its true place. A fleet that cannot wait dates its positions by their arrival, which is its own statement of their time.
 
-**Test.** `PositionsIntakeTest.carryingIsRefusedWithItsCure` and `aPositionIsSavedInItsOwnTickOrInNone`
+Later the API itself came to take [a vehicle's latest known place](../../fixes-as-they-come.md), and the setting became the old name of `tailwatch.max.age.ms`.
+
+**Test.** `PositionsIntakeTest.withAGreatestAgeEveryDeliveryNamesTheTickOfKafkasTimestamp` and `aPositionIsSavedInItsOwnTickOrInNone`

@@ -16,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -24,22 +25,27 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Times reading a body of positions and placing them on the graph, in each form. Its argument is a graph's folder. */
+/** Times reading a body of positions and placing them on the graph, in each form. Its arguments are a graph's folder, and the positions a body. */
 public final class BodyBenchmark {
-    private static final int BATCH = 2000;
-    private static final int BODIES = 200;
+    private static final int POSITIONS = 400_000;
+    private static final long TICK = 1_800_000_000;
     private static final int PASSES = 8;
     private static final double ERROR_DEGREES = 5 / Earth.METRES_PER_DEGREE;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RoadGraph graph;
+    private final int size;
 
-    private BodyBenchmark(RoadGraph graph) {
+    private BodyBenchmark(RoadGraph graph, int size) {
+        this.size = size;
         this.graph = graph;
     }
 
     public static void main(String[] arguments) {
-        new BodyBenchmark(GraphFolder.read(Path.of(arguments[0]))).run();
+        new BodyBenchmark(
+                        GraphFolder.read(Path.of(arguments[0])),
+                        arguments.length > 1 ? Integer.parseInt(arguments[1]) : 2000)
+                .run();
     }
 
     private void run() {
@@ -51,10 +57,14 @@ public final class BodyBenchmark {
         time("edges in JSON", () -> json(this::onEdge), json);
         time("coordinates", () -> json(this::near), json);
         time("with bearings", () -> json(point -> near(point) + ",\"bearing\":" + random.nextInt(360)), json);
+        time(
+                "as firms send",
+                () -> json(() -> "\"" + new UUID(random.nextLong(), random.nextLong()) + "\"", this::timed),
+                json);
     }
 
-    private static void time(String name, Supplier<byte[]> newBody, Function<byte[], CheckedPositions> read) {
-        List<byte[]> bodies = Stream.generate(newBody).limit(BODIES).toList();
+    private void time(String name, Supplier<byte[]> newBody, Function<byte[], CheckedPositions> read) {
+        List<byte[]> bodies = Stream.generate(newBody).limit(POSITIONS / size).toList();
         long best = Long.MAX_VALUE;
         int invalid = 0;
         for (int pass = 0; pass < PASSES; pass++) {
@@ -66,11 +76,11 @@ public final class BodyBenchmark {
         }
         System.out.printf(
                 "%-14s %5d ns and %3d bytes a position, %d invalid%n",
-                name, best / (BODIES * BATCH), bodies.getFirst().length / BATCH, invalid);
+                name, best / POSITIONS, bodies.getFirst().length / size, invalid);
     }
 
     private LongStream points() {
-        return random.ints(BATCH, 0, graph.edgeCount())
+        return random.ints(size, 0, graph.edgeCount())
                 .mapToLong(edge -> Point.of(edge, random.nextInt(graph.lengthDm(edge) + 1)));
     }
 
@@ -85,9 +95,18 @@ public final class BodyBenchmark {
     }
 
     private byte[] json(LongFunction<String> place) {
-        return points().mapToObj(point -> "{\"vehicle\":" + vehicle() + "," + place.apply(point) + "}")
-                .collect(Collectors.joining(",", "{\"tick\":1,\"positions\":[", "]}"))
+        return json(this::vehicle, place);
+    }
+
+    private byte[] json(Supplier<?> vehicles, LongFunction<String> place) {
+        return points().mapToObj(point -> "{\"vehicle\":" + vehicles.get() + "," + place.apply(point) + "}")
+                .collect(Collectors.joining(",", "{\"tick\":" + TICK + ",\"positions\":[", "]}"))
                 .getBytes(UTF_8);
+    }
+
+    private String timed(long point) {
+        return near(point) + ",\"bearing\":" + random.nextInt(360) + ",\"time\":"
+                + (1000 * TICK + random.nextInt(1000));
     }
 
     private String onEdge(long point) {

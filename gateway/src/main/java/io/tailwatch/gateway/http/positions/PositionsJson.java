@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +57,13 @@ final class PositionsJson {
     private record StatedTime(int index, Meaning meaning, OwnTime time) {}
 
     private static final String MAX_AGE = "max_age_ms";
-    private static final int MOST_MEANINGS = 256;
+    private static final int MOST_MEANINGS = 1024;
+    private static final int LONGEST_KEPT_NAME = 100;
     private static final int MOST_EXPECTED = 32;
     private static final int MOST_TIMES_A_POSITION = 8;
+
+    /** Shared, since the patterns that a batch's names must pass cost as much as dozens of positions. */
+    private static final Map<String, Meaning> MEANINGS = new ConcurrentHashMap<>();
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             // Python writes NaN for a missing number, most often in a field that is ignored.
@@ -72,7 +77,6 @@ final class PositionsJson {
     private final JsonParser in;
     private final RoadGraph graph;
     private final Schedule schedule;
-    private final Map<String, Meaning> meanings = new HashMap<>();
     /** The names of the last position, in order. The next has the same as a rule, and comparing is quicker than looking up. */
     private final @Nullable Meaning[] expected = new Meaning[MOST_EXPECTED];
 
@@ -291,11 +295,15 @@ final class PositionsJson {
         return expected[place];
     }
 
-    private Meaning meaningOf(String name) {
-        if (meanings.size() > MOST_MEANINGS) {
-            meanings.clear();
+    private static Meaning meaningOf(String name) {
+        Meaning known = MEANINGS.get(name);
+        if (known != null) {
+            return known;
         }
-        return meanings.computeIfAbsent(name, Meaning::of);
+        if (MEANINGS.size() > MOST_MEANINGS) {
+            MEANINGS.clear();
+        }
+        return name.length() > LONGEST_KEPT_NAME ? Meaning.of(name) : MEANINGS.computeIfAbsent(name, Meaning::of);
     }
 
     private long[] snap(Snapper snapper, long[] points) {
