@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.log.batch.Outcomes;
-import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
@@ -160,6 +160,7 @@ class SavingFaultsTest {
         var cluster = new SimulatedLog(2, 3, 3, Schedule.WALL);
         cluster.cutOff(0);
         cluster.advance(SimulatedLog.NOTICED_AFTER.toMillis());
+        cluster.servers.getFirst().ownCalls = 0;
         var sender = new Sender(cluster, UNLIMITED);
         sender.gateway = () -> 0;
         sender.plan(0, 10, 2, () -> 0);
@@ -168,7 +169,7 @@ class SavingFaultsTest {
         assertThat(sender.slowestMillis)
                 .as("nothing is held, so a flood takes no memory")
                 .isZero();
-        assertThat(cluster.calls).isZero();
+        assertThat(cluster.servers.getFirst().ownCalls).isZero();
     }
 
     /** Without a quorum nothing waits at all. An election that does not end holds up only the first requests. */
@@ -185,12 +186,11 @@ class SavingFaultsTest {
         cluster.advance(6000);
 
         assertThat(pool.slowestMillis).isLessThan(150);
-        var shards =
-                new Shards(10, cluster.servers.getFirst(), cluster.servers.getFirst(), cluster.servers.get(0).clock);
+
         for (Sender.Sent sent : pool.sent) {
             assertThat(Town.outcomes(sent.outcomes().resultNow()))
                     .isEqualTo(LongStream.of(sent.vehicles())
-                            .mapToObj(vehicle -> shards.of(vehicle) == 3 ? UNAVAILABLE : ACCEPTED)
+                            .mapToObj(vehicle -> ShardHash.shardOf(vehicle, 10) == 3 ? UNAVAILABLE : ACCEPTED)
                             .toList());
         }
     }
