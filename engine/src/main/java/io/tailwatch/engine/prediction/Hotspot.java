@@ -156,13 +156,10 @@ final class Hotspot {
         if (count < (isEmpty() ? leastFounders : FEW_NEWCOMERS)) {
             return false;
         }
-        IntArrayList packed = IntArrayList.toList(
-                Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds));
-        boolean enough = read(() -> {
-                    PackedPaths.keep(packed, paths, this::isAmongMembers, leastFounders);
-                    return packed.size();
-                })
-                >= FEW_NEWCOMERS;
+        int[] held = Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds).toArray();
+        IntArrayList packed = new IntArrayList();
+        read(() -> packed.addAll(new PackedPaths(paths, held).pick(this::isAmongMembers, leastFounders)) ? 1 : 0);
+        boolean enough = packed.size() >= FEW_NEWCOMERS;
         if (enough) {
             enlist(packed);
         }

@@ -21,7 +21,7 @@ public final class HotspotBounds implements CrowdBounds {
     private static final int TICKS_A_STRETCH = 8;
 
     /** So many windows that one search has read may found a hotspot. */
-    private static final int FOUNDERS = 400;
+    private static final int FOUNDERS = 150;
 
     private final Hotspot hotspot;
     private final HotspotTerms terms;

@@ -4,51 +4,81 @@ import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Picks the paths that belong in a {@link Hotspot}. A bystander would be work for every tally, and its roads would bring others.
- * It goes by the middle third of the window, which is on the spot both while a hotspot forms and while it breaks up. One tick is too few:
- * thousands of phones flicker to a city's default point.
+ * It goes by some ticks in the middle third of the window, which is on the spot both while a hotspot forms and while it breaks up. One
+ * tick is too few: thousands of phones flicker to a city's default point.
  */
 final class PackedPaths {
-    private static final int PATHS_AN_EDGE = 24;
-
-    /** For the ticks after the first, so that a phone that jitters over quiet edges too is kept. */
-    private static final int LATER_PATHS_AN_EDGE = 3;
-
     /** In twelfths of the window. */
     private static final int[] SAMPLES = {6, 4, 8, 5, 7};
+
+    /** An edge is crowded with so many paths in a tick, on average. A region may have only a few hundred of a spot's. */
+    private static final int PATHS_AN_EDGE = 4;
 
     interface Members {
         boolean surround(long point, int indexInWindow);
     }
 
-    private PackedPaths() {}
+    private final PathStore paths;
+    private final int[] slots;
+    private final long[][] points = new long[SAMPLES.length][];
+    private final Int2IntOpenHashMap visits = new Int2IntOpenHashMap();
 
-    /** Keeps those that are among the members. It also keeps those that share their edges, if they are half of all and at least so many. */
-    static void keep(IntArrayList slots, PathStore paths, Members members, int least) {
-        int founders = Math.max(least, slots.size() / 2);
-        long[] points = new long[slots.size()];
-        for (int sample = 0; sample < SAMPLES.length; sample++) {
-            int index = paths.window() * SAMPLES[sample] / 12;
-            int crowded = sample == 0 ? PATHS_AN_EDGE : LATER_PATHS_AN_EDGE;
-            paths.points(slots.elements(), slots.size(), index, points);
-            Int2IntOpenHashMap sharing = new Int2IntOpenHashMap();
-            for (int i = 0; slots.size() >= founders && i < slots.size(); i++) {
-                sharing.addTo(Point.edge(points[i]), 1);
+    PackedPaths(PathStore paths, int[] slots) {
+        this.paths = paths;
+        this.slots = slots;
+    }
+
+    /** Those that keep to crowded edges, if they are half of all and at least so many. Else those that keep among the members. */
+    IntArrayList pick(Members members, int least) {
+        int founders = Math.max(least, slots.length / 2);
+        boolean founds = slots.length >= founders;
+        for (int sample = 0; founds && sample < SAMPLES.length; sample++) {
+            for (long point : points(sample)) {
+                visits.addTo(Point.edge(point), 1);
             }
-            boolean founds = sharing.values()
-                            .intStream()
-                            .filter(count -> count >= crowded)
-                            .sum()
-                    >= founders;
-            int kept = 0;
-            for (int i = 0; i < slots.size(); i++) {
-                if ((founds && sharing.get(Point.edge(points[i])) >= crowded) || members.surround(points[i], index)) {
-                    slots.set(kept++, slots.getInt(i));
-                }
-            }
-            slots.size(kept);
+            // Most lists fail at the first look.
+            founds = sample > 0 || visits.size() < slots.length - founders / 2;
         }
+        IntArrayList packed = founds ? those(this::keepsToCrowdedEdges) : new IntArrayList();
+        return packed.size() >= founders ? packed : those(path -> keepsAmong(members, path));
+    }
+
+    private IntArrayList those(IntPredicate wanted) {
+        return IntArrayList.toList(IntStream.range(0, slots.length).filter(wanted).map(path -> slots[path]));
+    }
+
+    private boolean keepsToCrowdedEdges(int path) {
+        for (long[] ofSample : points) {
+            if (visits.get(Point.edge(ofSample[path])) < PATHS_AN_EDGE * SAMPLES.length) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean keepsAmong(Members members, int path) {
+        for (int sample = 0; sample < SAMPLES.length; sample++) {
+            if (!members.surround(points(sample)[path], indexOf(sample))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long[] points(int sample) {
+        if (points[sample] == null) {
+            points[sample] = new long[slots.length];
+            paths.points(slots, slots.length, indexOf(sample), points[sample]);
+        }
+        return points[sample];
+    }
+
+    private int indexOf(int sample) {
+        return paths.window() * SAMPLES[sample] / 12;
     }
 }
