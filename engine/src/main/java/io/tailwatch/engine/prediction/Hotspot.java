@@ -1,5 +1,6 @@
 package io.tailwatch.engine.prediction;
 
+import io.tailwatch.engine.prediction.PackedPaths.Founding;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Rider;
@@ -128,7 +129,7 @@ final class Hotspot {
         return tick - usedTick > LEFT_TICKS
                 || removed == slots.size()
                 || bytes > 2 * (budget.limit() / BUDGET_PARTS)
-                || (grown && (room() <= 0 || roads.isFull() || slots.size() > 2 * grownSize));
+                || (grown && (room() <= 0 || slots.size() > 2 * grownSize));
     }
 
     private void clear() {
@@ -152,18 +153,17 @@ final class Hotspot {
     }
 
     /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
-    boolean enlistPacked(long[] keys, int count, int leastFounders) {
-        if (count < (isEmpty() ? leastFounders : FEW_NEWCOMERS)) {
+    boolean enlistPacked(long[] keys, int count, Founding founding) {
+        if (count < (isEmpty() ? founding.paths() : FEW_NEWCOMERS)) {
             return false;
         }
-        int[] held = Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds).toArray();
+        PackedPaths some = new PackedPaths(paths, Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds).toArray());
         IntArrayList packed = new IntArrayList();
-        read(() -> packed.addAll(new PackedPaths(paths, held).pick(this::isAmongMembers, leastFounders)) ? 1 : 0);
-        boolean enough = packed.size() >= FEW_NEWCOMERS;
-        if (enough) {
-            enlist(packed);
+        if (read(() -> packed.addAll(some.pick(this::isAmongMembers, founding)) ? packed.size() : 0) < FEW_NEWCOMERS) {
+            return false;
         }
-        return enough;
+        enlist(packed, some.founded);
+        return true;
     }
 
     private boolean isAmongMembers(long point, int indexInWindow) {
@@ -192,7 +192,7 @@ final class Hotspot {
     }
 
     /** Makes members of some paths that are held, as far as there is room. */
-    void enlist(IntArrayList some) {
+    void enlist(IntArrayList some, boolean bringRoads) {
         long stamp = lock.writeLock();
         try {
             int[] strangers = some.intStream()
@@ -201,7 +201,7 @@ final class Hotspot {
                     .toArray();
             for (int done = 0, count; done < strangers.length && room() > 0; done += count) {
                 count = Math.min(strangers.length - done, room());
-                add(Arrays.copyOfRange(strangers, done, done + count));
+                add(Arrays.copyOfRange(strangers, done, done + count), bringRoads);
                 charge();
             }
         } finally {
@@ -210,7 +210,7 @@ final class Hotspot {
     }
 
     /** From the middle outwards, so that the roads follow a crowd that drifts. */
-    private void add(int[] some) {
+    private void add(int[] some, boolean bringRoads) {
         while (ticks.size() < window) {
             ticks.add(new HotspotTick(roads, index.landmarks()));
         }
@@ -218,8 +218,8 @@ final class Hotspot {
         for (int step = 0; step < window; step++) {
             int at = window / 2 + (step % 2 == 0 ? step / 2 : -1 - step / 2);
             paths.points(some, some.length, at, points);
-            if (step == 0) {
-                Arrays.stream(points).forEach(roads::add);
+            if (step == 0 && bringRoads) {
+                roads.found(points);
             }
             ticks.get(window - 1 - at).addAll(points);
         }

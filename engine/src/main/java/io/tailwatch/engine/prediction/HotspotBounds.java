@@ -1,5 +1,6 @@
 package io.tailwatch.engine.prediction;
 
+import io.tailwatch.engine.prediction.PackedPaths.Founding;
 import io.tailwatch.engine.store.CrowdBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -19,9 +20,6 @@ public final class HotspotBounds implements CrowdBounds {
 
     /** The rider may be far from the hotspot, and reach a new stretch so often. */
     private static final int TICKS_A_STRETCH = 8;
-
-    /** So many windows that one search has read may found a hotspot. */
-    private static final int FOUNDERS = 150;
 
     private final Hotspot hotspot;
     private final HotspotTerms terms;
@@ -89,8 +87,8 @@ public final class HotspotBounds implements CrowdBounds {
         } else if (2 * passing < tallying) {
             forecast.tally = null;
         }
-        if (passed > 0 || strangers.size() >= FOUNDERS) {
-            hotspot.enlistPacked(strangers.elements(), strangers.size(), FOUNDERS);
+        if (passed > 0 || strangers.size() >= Founding.BY_DENSITY.paths()) {
+            hotspot.enlistPacked(strangers.elements(), strangers.size(), Founding.BY_DENSITY);
         }
     }
 }

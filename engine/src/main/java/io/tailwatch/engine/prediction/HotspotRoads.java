@@ -24,6 +24,7 @@ final class HotspotRoads {
     /** A power of two. */
     static final int MOST_STRETCHES = 1024;
 
+    private static final int LEAST_ROOM = 16;
     private static final int MOST_ROWS = 1024;
     private static final int FAR_NANOS = 100;
 
@@ -53,6 +54,8 @@ final class HotspotRoads {
     private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
     private final Map<Long, Row> rows = new ConcurrentHashMap<>();
 
+    private int room = LEAST_ROOM;
+
     HotspotRoads(RoadGraph graph, int window) {
         this.graph = graph;
         farthestDm = Math.min(-1 >>> (OFFSET_BITS + 1), Integer.MAX_VALUE / window - LONGEST);
@@ -75,9 +78,21 @@ final class HotspotRoads {
         return numbers.get(firstOf(point));
     }
 
+    /**
+     * Adds the points' stretches, and makes room for half as many more. Without that limit, members that drive off would bring their
+     * roads, and those the vehicles on them, until the hotspot held a whole district.
+     */
+    void found(long[] points) {
+        int known = size();
+        int before = room;
+        room = MOST_STRETCHES;
+        Arrays.stream(points).forEach(this::add);
+        room = Math.min(MOST_STRETCHES, before + (size() - known) * 3 / 2);
+    }
+
     /** The point's stretch, if there is room. */
     void add(long point) {
-        if (!isFull() && numbers.putIfAbsent(firstOf(point), size()) == ELSEWHERE) {
+        if (size() < room && numbers.putIfAbsent(firstOf(point), size()) == ELSEWHERE) {
             firsts.add(firstOf(point));
             lasts.add(lastOf(point));
             lengths.add(offsetOf(lastOf(point)));
@@ -87,10 +102,6 @@ final class HotspotRoads {
     /** With {@link #ELSEWHERE}. */
     int size() {
         return lengths.size();
-    }
-
-    boolean isFull() {
-        return size() == MOST_STRETCHES;
     }
 
     /** For the point's stretch, which need not be one of these. */

@@ -16,8 +16,14 @@ final class PackedPaths {
     /** In twelfths of the window. */
     private static final int[] SAMPLES = {6, 4, 8, 5, 7};
 
-    /** An edge is crowded with so many paths in a tick, on average. A region may have only a few hundred of a spot's. */
-    private static final int PATHS_AN_EDGE = 4;
+    /** How many paths it takes to found a hotspot or bring it new roads, and how many make an edge crowded, on average. */
+    record Founding(int paths, int pathsAnEdge) {
+        /** More than a downtown street ever has. */
+        static final Founding BY_DENSITY = new Founding(400, 24);
+
+        /** For paths that their sketches have failed to tell apart. A region may have only a few hundred of a spot's. */
+        static final Founding BY_LIKENESS = new Founding(Integer.getInteger("like", 100), Integer.getInteger("likeEdge", 4));
+    }
 
     interface Members {
         boolean surround(long point, int indexInWindow);
@@ -28,14 +34,17 @@ final class PackedPaths {
     private final long[][] points = new long[SAMPLES.length][];
     private final Int2IntOpenHashMap visits = new Int2IntOpenHashMap();
 
+    /** Whether the last pick went by crowded edges. */
+    boolean founded;
+
     PackedPaths(PathStore paths, int[] slots) {
         this.paths = paths;
         this.slots = slots;
     }
 
     /** Those that keep to crowded edges, if they are half of all and at least so many. Else those that keep among the members. */
-    IntArrayList pick(Members members, int least) {
-        int founders = Math.max(least, slots.length / 2);
+    IntArrayList pick(Members members, Founding founding) {
+        int founders = Math.max(founding.paths, slots.length / 2);
         boolean founds = slots.length >= founders;
         for (int sample = 0; founds && sample < SAMPLES.length; sample++) {
             for (long point : points(sample)) {
@@ -44,17 +53,18 @@ final class PackedPaths {
             // Most lists fail at the first look.
             founds = sample > 0 || visits.size() < slots.length - founders / 2;
         }
-        IntArrayList packed = founds ? those(this::keepsToCrowdedEdges) : new IntArrayList();
-        return packed.size() >= founders ? packed : those(path -> keepsAmong(members, path));
+        IntArrayList packed = founds ? those(path -> keepsToCrowdedEdges(path, founding.pathsAnEdge)) : new IntArrayList();
+        founded = packed.size() >= founders;
+        return founded ? packed : those(path -> keepsAmong(members, path));
     }
 
     private IntArrayList those(IntPredicate wanted) {
         return IntArrayList.toList(IntStream.range(0, slots.length).filter(wanted).map(path -> slots[path]));
     }
 
-    private boolean keepsToCrowdedEdges(int path) {
+    private boolean keepsToCrowdedEdges(int path, int pathsAnEdge) {
         for (long[] ofSample : points) {
-            if (visits.get(Point.edge(ofSample[path])) < PATHS_AN_EDGE * SAMPLES.length) {
+            if (visits.get(Point.edge(ofSample[path])) < pathsAnEdge * SAMPLES.length) {
                 return false;
             }
         }

@@ -153,7 +153,7 @@ class HotspotTallyTest {
             }
             generation = indexes.hotspot.generation();
             int[] slots = Arrays.stream(held(paths)).skip(1).toArray();
-            indexes.hotspot.enlist(IntArrayList.wrap(slots));
+            indexes.hotspot.enlist(IntArrayList.wrap(slots), true);
             tally.cover(hotspotTerms, new DeferredCandidates());
             long[] keys = new long[tally.size()];
             keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
