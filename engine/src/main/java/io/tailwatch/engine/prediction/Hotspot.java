@@ -1,6 +1,5 @@
 package io.tailwatch.engine.prediction;
 
-import io.tailwatch.engine.prediction.PackedPaths.Founding;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Rider;
@@ -153,13 +152,13 @@ final class Hotspot {
     }
 
     /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
-    boolean enlistPacked(long[] keys, int count, Founding founding) {
-        if (count < (isEmpty() ? founding.paths() : FEW_NEWCOMERS)) {
+    boolean enlistPacked(long[] keys, int count) {
+        if (count < (isEmpty() ? PackedPaths.FOUNDERS : FEW_NEWCOMERS)) {
             return false;
         }
         PackedPaths some = new PackedPaths(paths, Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds).toArray());
         IntArrayList packed = new IntArrayList();
-        if (read(() -> packed.addAll(some.pick(this::isAmongMembers, founding)) ? packed.size() : 0) < FEW_NEWCOMERS) {
+        if (read(() -> packed.addAll(some.pick(this::isAmongMembers)) ? packed.size() : 0) < FEW_NEWCOMERS) {
             return false;
         }
         enlist(packed, some.founded);

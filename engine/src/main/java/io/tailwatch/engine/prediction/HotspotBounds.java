@@ -1,6 +1,5 @@
 package io.tailwatch.engine.prediction;
 
-import io.tailwatch.engine.prediction.PackedPaths.Founding;
 import io.tailwatch.engine.store.CrowdBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -87,8 +86,8 @@ public final class HotspotBounds implements CrowdBounds {
         } else if (2 * passing < tallying) {
             forecast.tally = null;
         }
-        if (passed > 0 || strangers.size() >= Founding.BY_DENSITY.paths()) {
-            hotspot.enlistPacked(strangers.elements(), strangers.size(), Founding.BY_DENSITY);
+        if (passed > 0 || strangers.size() >= PackedPaths.FOUNDERS) {
+            hotspot.enlistPacked(strangers.elements(), strangers.size());
         }
     }
 }

@@ -16,14 +16,11 @@ final class PackedPaths {
     /** In twelfths of the window. */
     private static final int[] SAMPLES = {6, 4, 8, 5, 7};
 
-    /** How many paths it takes to found a hotspot or bring it new roads, and how many make an edge crowded, on average. */
-    record Founding(int paths, int pathsAnEdge) {
-        /** More than a downtown street ever has. */
-        static final Founding BY_DENSITY = new Founding(400, 24);
+    /** So many paths may found a hotspot, or bring it new roads. */
+    static final int FOUNDERS = 400;
 
-        /** For paths that their sketches have failed to tell apart. A region may have only a few hundred of a spot's. */
-        static final Founding BY_LIKENESS = new Founding(Integer.getInteger("like", 100), Integer.getInteger("likeEdge", 4));
-    }
+    /** An edge is crowded with so many in a tick, on average. With four, downtown's ordinary traffic was taken for a hotspot. */
+    private static final int PATHS_AN_EDGE = 24;
 
     interface Members {
         boolean surround(long point, int indexInWindow);
@@ -42,9 +39,9 @@ final class PackedPaths {
         this.slots = slots;
     }
 
-    /** Those that keep to crowded edges, if they are half of all and at least so many. Else those that keep among the members. */
-    IntArrayList pick(Members members, Founding founding) {
-        int founders = Math.max(founding.paths, slots.length / 2);
+    /** Those that keep to crowded edges, if they are half of all and enough. Else those that keep among the members. */
+    IntArrayList pick(Members members) {
+        int founders = Math.max(FOUNDERS, slots.length / 2);
         boolean founds = slots.length >= founders;
         for (int sample = 0; founds && sample < SAMPLES.length; sample++) {
             for (long point : points(sample)) {
@@ -53,7 +50,7 @@ final class PackedPaths {
             // Most lists fail at the first look.
             founds = sample > 0 || visits.size() < slots.length - founders / 2;
         }
-        IntArrayList packed = founds ? those(path -> keepsToCrowdedEdges(path, founding.pathsAnEdge)) : new IntArrayList();
+        IntArrayList packed = founds ? those(this::keepsToCrowdedEdges) : new IntArrayList();
         founded = packed.size() >= founders;
         return founded ? packed : those(path -> keepsAmong(members, path));
     }
@@ -62,9 +59,9 @@ final class PackedPaths {
         return IntArrayList.toList(IntStream.range(0, slots.length).filter(wanted).map(path -> slots[path]));
     }
 
-    private boolean keepsToCrowdedEdges(int path, int pathsAnEdge) {
+    private boolean keepsToCrowdedEdges(int path) {
         for (long[] ofSample : points) {
-            if (visits.get(Point.edge(ofSample[path])) < pathsAnEdge * SAMPLES.length) {
+            if (visits.get(Point.edge(ofSample[path])) < PATHS_AN_EDGE * SAMPLES.length) {
                 return false;
             }
         }

@@ -140,7 +140,7 @@ final class Promoter {
             if (tracked.size() > FIRST_SAMPLE + 2 * forecast.question.k
                     && forecast.mayAskForTally()
                     && wouldPass(forecast.trackedWorthATally(), forecast, queue.size())) {
-                forecast.askForTally(wouldPass(forecast.leastHotspot() * 3 / 4, forecast, queue.size()));
+                forecast.askForTally();
                 return;
             }
             if (tracked.size() > SAMPLE + forecast.question.k) {
