@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstNamed manual clock: the first tick that was named or closed, or -1
  * @param votes manual clock: how much the positions weigh that agree with {@code firstNamed}
  * @param published manual clock: the newest tick that every region has finished, or -1
- * @param plans region maps, oldest first; empty in a new cluster
+ * @param plans see {@link Teams}
  * @param rewoundTo manual clock: while published ticks are being done again, the first of them that is unfinished
  * @param rival manual clock: another date that positions have named before the first close
  */
@@ -42,9 +41,6 @@ public record ClusterState(
 
     /** Regions may be this far behind, under the map of that time. */
     public static final int LAGGING_TICKS = 3;
-
-    /** Regions only run the last few ticks, and a map lasts several. */
-    private static final int KEPT_PLANS = 3;
 
     /** A month of seconds, which is more than anyone sends before closing a tick. */
     private static final long ANOTHER_DATE_TICKS = 30 * 86_400;
@@ -81,16 +77,16 @@ public record ClusterState(
         return new Lease(fixedThrough, generations, tenure);
     }
 
-    /** The plan in force at a tick. The oldest one kept also stands for all ticks before it. */
-    public Optional<MapPlan> planFor(long tick) {
-        for (int i = plans.size() - 1; i >= 0; i--) {
-            if (i == 0 || plans.get(i).fromTick() <= tick) {
-                return Optional.of(plans.get(i));
-            }
-        }
-        return Optional.empty();
+    public Teams teams() {
+        return new Teams(plans);
     }
 
+    /** The first team's plan at a tick. */
+    public Optional<MapPlan> planFor(long tick) {
+        return teams().at(tick).stream().findFirst().map(team -> team.planFor(tick));
+    }
+
+    /** The first team's. */
     public Optional<MapPlan> latestPlan() {
         return planFor(MapPlan.NEVER - 1);
     }
@@ -109,23 +105,20 @@ public record ClusterState(
 
     /** Whether no plan has that map any more, as after a recovery or a rewind. */
     public boolean isSuperseded(long map) {
-        return !plans.isEmpty() && map < plans.getFirst().map().number();
+        return teams().hasDropped(map);
     }
 
     /** Whether the server has a region that anyone may still probe, or is about to have one. */
     public boolean usesRegionOf(int server, long publishedTick) {
-        long oldestInUse = planFor(publishedTick - LAGGING_TICKS)
-                .map(plan -> plan.map().number())
-                .orElse(0L);
-        return plans.stream().anyMatch(plan -> plan.map().number() >= oldestInUse && plan.includes(server));
+        return teams().all().stream().anyMatch(team -> team.uses(server, publishedTick - LAGGING_TICKS));
     }
 
     /** The members that have no region, and none that is about to start. */
     public Set<Integer> withoutRegion() {
-        Optional<MapPlan> plan = latestPlan();
+        List<Team> teams = teams().staying();
         return membership.members().stream()
                 .map(Member::id)
-                .filter(server -> plan.isPresent() && !plan.get().includes(server))
+                .filter(server -> !teams.isEmpty() && teams.stream().noneMatch(team -> team.latest().includes(server)))
                 .collect(Collectors.toSet());
     }
 
@@ -239,22 +232,13 @@ public record ClusterState(
                 fixedThrough, firstNamed, votes, published, again, tick, membership, generations, tenure, rival);
     }
 
-    /** Numbers must follow on, so that one number never stands for two maps. */
-    ClusterState planning(MapPlan plan, boolean replacesAll) {
-        if (!plans.isEmpty() && plan.map().number() != plans.getLast().map().number() + 1) {
-            return this;
-        }
-        List<MapPlan> kept = plans.reversed().stream()
-                .filter(old -> old.fromTick() != MapPlan.NEVER)
-                .limit(replacesAll ? 0 : KEPT_PLANS - 1)
-                .toList()
-                .reversed();
+    ClusterState with(Teams changed) {
         return new ClusterState(
                 fixedThrough,
                 firstNamed,
                 votes,
                 published,
-                Stream.concat(kept.stream(), Stream.of(plan)).toList(),
+                changed.plans(),
                 rewoundTo,
                 membership,
                 generations,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Name.class),
     @JsonSubTypes.Type(Command.Publish.class),
     @JsonSubTypes.Type(Command.Plan.class),
+    @JsonSubTypes.Type(Command.EndTeam.class),
     @JsonSubTypes.Type(Command.SetBackfill.class),
     @JsonSubTypes.Type(Command.AddMember.class),
     @JsonSubTypes.Type(Command.CountMember.class),
@@ -212,8 +213,11 @@ public sealed interface Command {
     /** Manual clock: takes the regions back to a tick whose results have been lost. */
     record Rewind(long tick) implements Command {}
 
-    /** A recovery map replaces all others, so that no tick waits for a lost server. */
+    /** A recovery map replaces all others of its team, so that no tick waits for a lost server. */
     record Plan(MapPlan plan, boolean recovery) implements Command {}
+
+    /** Frees a team's servers from that tick on, unless it is the last team. */
+    record EndTeam(int team, long fromTick) implements Command {}
 
     /** Only in the logs of earlier releases. It changes nothing. */
     record SetBackfill() implements Command {}

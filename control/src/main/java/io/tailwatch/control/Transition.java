@@ -71,7 +71,8 @@ final class Transition {
             case Command.Publish publish -> draft.clusterState = draft.clusterState.publishing(publish);
             case Command.Rewind(long tick) -> draft.clusterState = draft.clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) ->
-                draft.clusterState = draft.clusterState.planning(plan, recovery);
+                change(draft.clusterState.teams().planning(plan, recovery, draft.fixedThrough()));
+            case Command.EndTeam(int team, long fromTick) -> change(draft.clusterState.teams().ending(team, fromTick));
             case Command.SetBackfill _ -> {}
             case Command.Suspend(int shard, int generation, int unusedTicks) ->
                 change(shard, line -> line.suspending(generation, draft.fixedThrough(), unusedTicks));
@@ -124,6 +125,10 @@ final class Transition {
 
     private Tenure tenure() {
         return draft.tenure();
+    }
+
+    private void change(Teams next) {
+        draft.clusterState = draft.clusterState.with(next);
     }
 
     private void change(Tenure next) {

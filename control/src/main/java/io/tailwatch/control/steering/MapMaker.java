@@ -88,7 +88,7 @@ final class MapMaker {
     }
 
     /** The reports that are as new as any of the map's regions', or else the roads. */
-    private Map<Integer, CostProfile> profiles(RegionMap map, Map<Integer, CostProfile> reports) {
+    Map<Integer, CostProfile> profiles(RegionMap map, Map<Integer, CostProfile> reports) {
         long oldest = oldestReport(map, reports);
         if (oldest == Long.MIN_VALUE) {
             List<Piece> roads = LongStream.of(roadKeys)

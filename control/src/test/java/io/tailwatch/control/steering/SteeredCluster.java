@@ -43,6 +43,8 @@ final class SteeredCluster {
 
     IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 1, false);
 
+    double roomShare = 10;
+
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final Control control;
@@ -70,6 +72,7 @@ final class SteeredCluster {
                 groups,
                 this::clusterState,
                 _ -> new CompletableFuture<>(),
+                () -> roomShare,
                 this::commit));
         groups.start(_ -> control.newMachine());
         control.start();

@@ -52,10 +52,14 @@ public final class TickResults {
     private final Map<Long, Search> searches = new HashMap<>();
     private final Map<Part.Coverage, BitSet> completeRegions = new HashMap<>();
     private final Map<Part.Coverage, BitSet> wholeRegions = new HashMap<>();
+    /** The servers that have answered or given up all of their queries, under a map whose other regions have too. */
+    private final BitSet ofCompleteMaps = new BitSet();
+
+    private List<List<Integer>> teams = List.of();
+
     private int answeredCount;
     private int recordCount;
     private int givenUpCount;
-    private boolean everyRegionComplete;
     private boolean everyRegionWhole;
     private boolean ended;
     private boolean putOff;
@@ -90,6 +94,11 @@ public final class TickResults {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
     }
 
+    /** Names the servers of each team that does the tick, as far as this server knows. */
+    void expect(List<List<Integer>> itsTeams) {
+        teams = itsTeams;
+    }
+
     /** Takes records that are each behind their length, as far as a zero. */
     void accept(Part.Label part, ByteReader in) {
         if (part.positions() != FeedEvent.UNCOUNTED) {
@@ -119,7 +128,9 @@ public final class TickResults {
         search.last = part.last() ? part : search.last;
         if (search.isAllHere()) {
             Part.Label last = Objects.requireNonNull(search.last);
-            everyRegionComplete |= isLastOf(completeRegions, last);
+            if (isLastOf(completeRegions, last) || (last.search() == Part.SILENCE)) {
+                ofCompleteMaps.or(Objects.requireNonNull(completeRegions.get(last.coverage())));
+            }
             everyRegionWhole |= last.whole() && isLastOf(wholeRegions, last);
         }
     }
@@ -213,9 +224,12 @@ public final class TickResults {
         return !searches.isEmpty() && !isFull();
     }
 
-    /** Whether every query has been answered or given up, or has a rider that no region holds. */
+    /** Whether every query has been answered, or given up by every team, or has a rider that no region holds. */
     boolean isFull() {
-        return everyRegionComplete || recordCount == queries.size();
+        if (teams.size() <= 1) {
+            return !ofCompleteMaps.isEmpty() || recordCount == queries.size();
+        }
+        return isCertain() || teams.stream().allMatch(team -> team.stream().anyMatch(ofCompleteMaps::get));
     }
 
     /** Whether no other search can have anything better for any query. */

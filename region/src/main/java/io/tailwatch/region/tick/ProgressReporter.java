@@ -25,7 +25,7 @@ final class ProgressReporter {
     /** The region has finished or skipped every tick before this one. */
     void reached(long next) {
         tick = next;
-        map = parts.control().clusterState().planFor(next).orElseThrow().map().number();
+        map = parts.planAt(next).map().number();
     }
 
     boolean hasPassed(RegionView task) {

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.control.steering.RegionLoad;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.paths.map.RegionView;
@@ -60,6 +61,27 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
+        if (!parts.clock().manual()) {
+            announceLoad(region);
+        }
+    }
+
+    /** A tick that follows skipped ones has their loads in it too, so none counts for more than its length. */
+    private void announceLoad(Region region) {
+        double tickMillis = (double) parts.config().schedule().tickMillis();
+        double percent = recent().reversed().stream()
+                .limit(Cadence.TICKS_PER_REPORT)
+                .mapToDouble(stats -> 100 * Math.min(1, wallMillis(stats.matchCpuMs()) / tickMillis))
+                .average()
+                .orElseThrow();
+        new RegionLoad((int) percent, region.pathCount() > 0 && parts.control().queryLoad().standing() > 0)
+                .announce(parts.liveness());
+    }
+
+    /** How long that much matching takes on this server, with all of its threads. */
+    private double wallMillis(double cpuMillis) {
+        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
+        return cpuMillis * stretch / parts.platform().width(Priority.MATCHING);
     }
 
     /** Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}. */
@@ -88,13 +110,7 @@ final class TickMeter {
                 .filter(stats -> stats.map() == map)
                 .mapToDouble(TickStats::matchCpuMs)
                 .summaryStatistics();
-        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
-        return cpuMs.getCount() < LEAST_TIMED_TICKS
-                ? 0
-                : (long) (cpuMs.getAverage()
-                        * NANOS_PER_MILLI
-                        * stretch
-                        / parts.platform().width(Priority.MATCHING));
+        return cpuMs.getCount() < LEAST_TIMED_TICKS ? 0 : (long) (wallMillis(cpuMs.getAverage()) * NANOS_PER_MILLI);
     }
 
     synchronized List<TickStats> recent() {

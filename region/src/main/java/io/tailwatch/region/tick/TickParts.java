@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
@@ -36,6 +37,11 @@ public record TickParts(
 
     Window window() {
         return new Window(config.window());
+    }
+
+    /** The plan of this server's team. There must be one. */
+    MapPlan planAt(long tick) {
+        return control.clusterState().teams().planOf(peers.self(), tick).orElseThrow();
     }
 
     /** The ticks for which, by the control log as it is known now, the shards have every position that a path can need. */

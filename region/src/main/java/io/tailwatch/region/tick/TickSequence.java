@@ -4,6 +4,7 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.region.OwnShare;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class TickSequence {
         ClusterState state = parts.control().clusterState();
         boolean startsOver = held == null
                 || (parts.clock().manual() && state.isSuperseded(held.map().number()));
-        return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held, state) ? 0 : 1));
+        return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held) ? 0 : 1));
     }
 
     /**
@@ -44,11 +45,20 @@ final class TickSequence {
 
     /** A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover. */
     RegionView taskAt(long tick) {
-        MapPlan plan = parts.control().clusterState().planFor(tick).orElseThrow();
+        MapPlan plan = parts.planAt(tick);
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
-    /** The same, but under the map that the region holds if it {@link #putsOffInheriting}. */
+    /** A team that lacks a server has no share, since few of its results may come. */
+    OwnShare ownShareAt(long tick) {
+        return OwnShare.of(
+                parts.peers().self(),
+                parts.control().clusterState().teams().serversAt(tick).stream()
+                        .filter(team -> team.stream().allMatch(parts.liveness()::isUp))
+                        .toList());
+    }
+
+    /** The same as {@link #taskAt}, but under the map that the region holds if it {@link #putsOffInheriting}. */
     RegionView firstTaskAt(long tick, @Nullable RegionView held) {
         return held != null && held.tick() < tick && putsOffInheriting(held.map(), tick)
                 ? new RegionView(tick, parts.window().epochOf(tick), held.map())
@@ -61,7 +71,7 @@ final class TickSequence {
      */
     boolean putsOffInheriting(RegionMap map, long tick) {
         ClusterState state = parts.control().clusterState();
-        MapPlan plan = state.planFor(tick).orElseThrow();
+        MapPlan plan = parts.planAt(tick);
         long searchMillis = parts.config().schedule().searchMillis();
         return state.isSuperseded(map.number())
                 && plan.fromTick() >= tick - 1
@@ -98,8 +108,8 @@ final class TickSequence {
     }
 
     /** Whether the held tick was given a new map, as after a server's loss, and so has to be searched again. */
-    private boolean isReplanned(RegionView held, ClusterState state) {
-        MapPlan plan = state.planFor(held.tick()).orElseThrow();
+    private boolean isReplanned(RegionView held) {
+        MapPlan plan = parts.planAt(held.tick());
         return plan.fromTick() <= held.tick()
                 && plan.map().number() > held.map().number()
                 && !putsOffInheriting(held.map(), held.tick() + 1);

@@ -26,6 +26,7 @@ public final class MemoryAccount {
             long regionPaths,
             long mostRegionPaths,
             long regionQueryBytes,
+            double roomShare,
             QueryLimit queries,
             Headroom headroom,
             boolean refusing) {}
@@ -187,6 +188,9 @@ public final class MemoryAccount {
                         fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
+                footprint.regionShare()
+                        * (pool - (double) (withNames * footprint.bytesPerVehicle() - vehicles * footprint.regionBytesPerVehicle()))
+                        / Math.max(1.0, (double) (vehicles * footprint.regionBytesPerVehicle() + queryLimit.bytesOf(queries))),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -229,6 +233,11 @@ public final class MemoryAccount {
     /** What all the watches of this server's region may keep between ticks, however the queries are spread. */
     public long regionQueryBytes() {
         return limits.regionQueryBytes();
+    }
+
+    /** The most of all paths and queries that the smallest server's region has room for now. It may be more than 1. */
+    public double roomShare() {
+        return Math.max(0, limits.roomShare());
     }
 
     public QueryLimit queryLimit() {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +23,33 @@ import java.util.stream.Stream;
 public record CriticalPath(long tick, boolean late, List<Leg> steps) {
     public record Leg(String step, int server, long ms) {}
 
+    private static final Set<Step> OF_TEAMS = EnumSet.range(Step.START, Step.MERGE);
+
     /** A region that lacks one of these was not done with it when the searches stopped. */
     private static final Set<Step> OF_EVERY_REGION = EnumSet.of(Step.START, Step.LOAD, Step.SEARCH, Step.MERGE);
+
+    /** No result waits for a slower team's regions. */
+    static CriticalPath ofQuickestTeam(
+            long tick, Schedule schedule, Map<Integer, Map<Step, Long>> ends, List<Set<Integer>> teams) {
+        return teams.stream()
+                .map(team -> of(tick, schedule, withoutOthers(ends, teams, team), team))
+                .min(Comparator.comparingLong(path -> path.steps.stream().mapToLong(Leg::ms).sum()))
+                .orElseGet(() -> of(tick, schedule, ends, Set.of()));
+    }
+
+    private static Map<Integer, Map<Step, Long>> withoutOthers(
+            Map<Integer, Map<Step, Long>> ends, List<Set<Integer>> teams, Set<Integer> own) {
+        Map<Integer, Map<Step, Long>> kept = new TreeMap<>(ends);
+        teams.stream()
+                .filter(team -> !team.equals(own))
+                .flatMap(Set::stream)
+                .forEach(server -> kept.computeIfPresent(server, (_, steps) -> {
+                    Map<Step, Long> rest = new HashMap<>(steps);
+                    rest.keySet().removeAll(OF_TEAMS);
+                    return rest;
+                }));
+        return kept;
+    }
 
     /** @param ends by server, the milliseconds after the close at which it ended each step */
     static CriticalPath of(long tick, Schedule schedule, Map<Integer, Map<Step, Long>> ends, Set<Integer> regions) {

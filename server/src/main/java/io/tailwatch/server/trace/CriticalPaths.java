@@ -27,7 +27,7 @@ public final class CriticalPaths {
     private final TraceNews news;
     private final Liveness liveness;
     private final Schedule schedule;
-    private final LongFunction<Set<Integer>> regionsAt;
+    private final LongFunction<List<Set<Integer>>> regionsAt;
     private final MeterRegistry registry;
 
     /** By tick and server. */
@@ -36,7 +36,7 @@ public final class CriticalPaths {
     private long settled = -1;
     private volatile List<CriticalPath> recent = List.of();
 
-    public CriticalPaths(int self, TraceNews news, LongFunction<Set<Integer>> regionsAt, MeterRegistry registry) {
+    public CriticalPaths(int self, TraceNews news, LongFunction<List<Set<Integer>>> regionsAt, MeterRegistry registry) {
         this.self = self;
         this.news = news;
         liveness = news.liveness();
@@ -71,7 +71,7 @@ public final class CriticalPaths {
         // A tick's deadline is the next one's close, and each server tells of it within a tick more.
         settled = schedule.lastClosedAt(liveness.nowMillis() - NEWS_MILLIS) - 2;
         Map<Long, Map<Integer, Map<Step, Long>>> due = heard.headMap(settled, true);
-        due.forEach((tick, ends) -> keep(CriticalPath.of(tick, schedule, ends, regionsAt.apply(tick))));
+        due.forEach((tick, ends) -> keep(CriticalPath.ofQuickestTeam(tick, schedule, ends, regionsAt.apply(tick))));
         due.clear();
     }
 

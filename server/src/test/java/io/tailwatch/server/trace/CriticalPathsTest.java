@@ -92,7 +92,7 @@ class CriticalPathsTest {
             paths = new CriticalPaths(
                     id,
                     new TraceNews(trace, new HealthyView(id, 3, time, told), Schedule.WALL),
-                    _ -> Set.of(0, 1, 2),
+                    _ -> List.of(Set.of(0, 1, 2)),
                     registry);
             world.after(Duration.ofMillis(330L * id), () -> paths.start(world));
         }

@@ -1,0 +1,227 @@
+package io.tailwatch.control.steering;
+
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Team;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Decides how many teams there should be, once a tick. Every server runs it, so that each can say why, and a new leader goes on where the
+ * last left off. journal/teams.md has the runs that set its figures.
+ */
+final class TeamRule {
+    /** What the smallest team may need, of a tick and of its regions' room. */
+    private record Limits(double time, double memory) {}
+
+    /** Its load may then grow by half before the teams would merge. */
+    private static final Limits TO_FORM = new Limits(0.45, 0.5);
+
+    private static final Limits TO_STAY = new Limits(0.7, 0.8);
+
+    static final int MOST_TEAMS = 3;
+
+    /** A team outlives one of its servers. So three servers are one team. */
+    private static final int LEAST_SERVERS = 2;
+
+    /** As the memory account allows for. */
+    private static final double UNEVEN = 1.25;
+
+    static final int TICKS_TO_FORM = 10;
+
+    /** While one team has time for every result, a weak one costs none, and most often only lacks a server that is restarting. */
+    static final int TICKS_TO_MERGE = 60;
+
+    static final int TICKS_TO_MERGE_IN_HASTE = 2;
+
+    /** After a merge for want of time or memory. It doubles each time that teams do not last, up to about an hour. */
+    static final int LEAST_REST_TICKS = 60;
+
+    private static final int MOST_REST_TICKS = 64 * LEAST_REST_TICKS;
+    private static final int LASTING_TICKS = 600;
+
+    /** From a tick's close until all have heard of its load. */
+    private static final int NEWS_TICKS = 2;
+
+    private final Liveness liveness;
+    private final Fitness fitness;
+    private final DoubleSupplier roomShare;
+
+    private int present;
+    private int wanted = 1;
+    private volatile TeamLimit limit = TeamLimit.STARTING;
+    private boolean hasTime;
+
+    private long reviewedTick = Long.MIN_VALUE;
+    private int roomyTicks;
+    private int tightTicks;
+    private int hastyTicks;
+    private long grownTick;
+    private long restsUntilTick;
+    private int restTicks = LEAST_REST_TICKS;
+
+    /** @param roomShare the most of all paths and queries that a region has room for, which may be more than 1 */
+    TeamRule(Liveness liveness, Fitness fitness, DoubleSupplier roomShare) {
+        this.liveness = liveness;
+        this.fitness = fitness;
+        this.roomShare = roomShare;
+    }
+
+    /** One more than there are, as many, or one. */
+    int wanted() {
+        return wanted;
+    }
+
+    /** For any thread. */
+    TeamLimit limit() {
+        return limit;
+    }
+
+    /** Whether the wanted teams would all have time and room, once their servers have moved. */
+    boolean allowsMoves() {
+        return hasTime;
+    }
+
+    boolean hasRoomOn(long servers) {
+        return servers > 0 && memoryNeeded(servers) <= TO_STAY.memory;
+    }
+
+    /** The wanted teams' servers. The present teams come first, in their order. */
+    List<List<Integer>> lineup(ClusterState state) {
+        return lineup(state, wanted);
+    }
+
+    private List<List<Integer>> lineup(ClusterState state, int count) {
+        List<Member> members = state.membership().members();
+        List<List<Integer>> teams =
+                state.teams().staying().stream().map(Team::servers).toList();
+        List<Integer> usable = members.stream()
+                .map(Member::id)
+                .filter(server -> fitness.isWilling(state, server))
+                // One that has only stalled keeps its place.
+                .filter(server -> liveness.isUp(server) || teams.stream().anyMatch(team -> team.contains(server)))
+                .toList();
+        return Lineup.of(count, teams, usable, Zones.of(members));
+    }
+
+    void review(ClusterState state, long tick) {
+        int count = state.teams().staying().size();
+        if (count != present) {
+            grownTick = count > present ? tick : grownTick;
+            present = count;
+            want(Math.max(1, count));
+        }
+        if (tick == reviewedTick || count == 0) {
+            return;
+        }
+        reviewedTick = tick;
+        Optional<TeamLimit> againstWanted = wanted == 1 ? Optional.empty() : objection(state, wanted, TO_STAY);
+        hasTime = againstWanted.isEmpty();
+        if (againstWanted.isPresent()) {
+            doubt(state, againstWanted.get(), tick);
+            return;
+        }
+        tightTicks = 0;
+        hastyTicks = 0;
+        if (wanted == present) {
+            Optional<TeamLimit> againstMore = objection(state, wanted + 1, TO_FORM);
+            roomyTicks = againstMore.isPresent() ? 0 : roomyTicks + 1;
+            limit = againstMore.orElse(tick < restsUntilTick ? TeamLimit.RESTING : TeamLimit.FORMING);
+            if (roomyTicks >= TICKS_TO_FORM && tick >= restsUntilTick) {
+                want(present + 1);
+            }
+        }
+    }
+
+    private void doubt(ClusterState state, TeamLimit objection, long tick) {
+        if (objection == TeamLimit.STARTING) {
+            return;
+        }
+        limit = objection;
+        List<Team> teams = state.teams().staying();
+        boolean isUrgent = teams.stream().anyMatch(this::isShort)
+ || teams.stream().flatMapToDouble(team -> timeNeeded(team, Integer.MAX_VALUE).stream()).min().orElse(0) > TO_STAY.time;
+        hastyTicks = isUrgent ? hastyTicks + 1 : 0;
+        tightTicks++;
+        boolean givesUpForming = wanted > present && tightTicks >= TICKS_TO_MERGE_IN_HASTE;
+        if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
+            if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
+                restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;
+                restsUntilTick = tick + restTicks;
+                restTicks = Math.min(MOST_REST_TICKS, 2 * restTicks);
+            }
+            want(givesUpForming ? present : 1);
+        }
+    }
+
+    private void want(int count) {
+        wanted = count;
+        hasTime = true;
+        roomyTicks = 0;
+        tightTicks = 0;
+        hastyTicks = 0;
+    }
+
+    private boolean isShort(Team team) {
+        return !hasRoomOn(team.servers().size())
+                || team.servers().stream()
+                        .anyMatch(server -> RegionRoom.of(liveness, server)
+                                .filter(RegionRoom::isFull)
+                                .isPresent());
+    }
+
+    private Optional<TeamLimit> objection(ClusterState state, int count, Limits limits) {
+        if (count > MOST_TEAMS) {
+            return Optional.of(TeamLimit.MOST);
+        }
+        List<Team> teams = state.teams().staying();
+        int least = lineup(state, count).stream().mapToInt(List::size).min().orElseThrow();
+        int members = state.membership().members().size()
+                - state.membership().retiring().size();
+        if (members < LEAST_SERVERS * count || least < (count > present ? LEAST_SERVERS : 1)) {
+            boolean byZones = members >= LEAST_SERVERS * count
+                    && !Zones.of(state.membership().members()).names().isEmpty();
+            return Optional.of(byZones ? TeamLimit.ZONES : TeamLimit.SERVERS);
+        }
+        if (memoryNeeded(least) > limits.memory || teams.stream().anyMatch(this::isShort)) {
+            return Optional.of(TeamLimit.MEMORY);
+        }
+        // A team that is loading paths, or has a slow server, says too much.
+        OptionalDouble time = teams.stream()
+                .flatMapToDouble(team -> timeNeeded(team, least).stream())
+                .min();
+        if (time.isEmpty()) {
+            return Optional.of(TeamLimit.STARTING);
+        }
+        if (teams.stream().flatMap(team -> team.servers().stream()).noneMatch(this::hasWork)) {
+            return Optional.of(TeamLimit.IDLE);
+        }
+        return time.getAsDouble() > limits.time ? Optional.of(TeamLimit.TIME) : Optional.empty();
+    }
+
+    private boolean hasWork(int server) {
+        return RegionLoad.of(liveness, server).filter(RegionLoad::hasWork).isPresent();
+    }
+
+    private double memoryNeeded(long servers) {
+        return Math.min(1, UNEVEN / (double) servers) / roomShare.getAsDouble();
+    }
+
+    /** The part of a tick that so many servers would take, by what this team takes. An overloaded one drops work, so it says nothing of more than its own. */
+    private OptionalDouble timeNeeded(Team team, int servers) {
+        int[] measured = team.planFor(reviewedTick - NEWS_TICKS).map().servers();
+        List<RegionLoad> loads = Arrays.stream(measured).boxed()
+                .filter(liveness::isUp)
+                .flatMap(server -> RegionLoad.of(liveness, server).stream())
+                .toList();
+        return loads.size() < measured.length || !team.hasBegunBy(reviewedTick - NEWS_TICKS)
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(
+                        loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0 / Math.min(servers, loads.size()));
+    }
+}
