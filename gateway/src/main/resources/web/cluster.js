@@ -19,6 +19,11 @@ function shareOnTime(loads) {
   return all === 0 ? UNKNOWN : `${Math.floor((10000 * onTime) / all) / 100}%`;
 }
 
+function describe({ count, servers, why }) {
+  const teams = count > 1 ? `${count} teams compute every result: servers ${servers.map((ids) => ids.join(', ')).join(' and ')}.` : 'One team.';
+  return `${teams} No more, since ${why}.`;
+}
+
 export class ClusterView {
   #map;
   #bounds;
@@ -56,7 +61,7 @@ export class ClusterView {
   }
 
   async #refresh(signal) {
-    const { server: self, servers, loads, problems = [], majority, map, version, control_leader: leader } = await status();
+    const { server: self, servers, loads, problems = [], majority, map, teams, version, control_leader: leader } = await status();
     if (signal.aborted) return;
     loads.forEach((load) => this.#lastLoads.set(load.server, { ...load, at: now() }));
     const counted = [...this.#lastLoads.values()].filter(({ at }) => now() - at < COUNTED_MS);
@@ -68,6 +73,7 @@ export class ClusterView {
     byId('on-time').textContent = majority === false || leader === null ? UNKNOWN : shareOnTime(counted);
     setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
     setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
+    setText('teams', teams ? describe(teams) : '');
     byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;
     byId('balance').textContent = mean > 0 && majority !== false ? `${(busiest / mean).toFixed(2)}×` : UNKNOWN;
     const worries = majority === false ? [`Server ${self} cannot reach a majority.`, ...problems] : problems;
@@ -86,6 +92,7 @@ export class ClusterView {
     ['on-time', 'servers-up', 'balance'].forEach((id) => { byId(id).textContent = UNKNOWN; });
     byId('problems').replaceChildren(...problems.map((text) => element('li', '', text)));
     setText('speaker', '');
+    setText('teams', '');
     byId('servers').replaceChildren();
     this.#layer.clearLayers();
     this.#mapNumber = undefined;

@@ -1017,6 +1017,15 @@ components:
           type: [object, 'null']
           additionalProperties: true
           properties: {number: {type: integer, format: int64}, servers: {type: array, items: {type: integer}}}
+        teams:
+          title: Teams
+          type: object
+          additionalProperties: true
+          properties:
+            count: {type: integer}
+            servers: {type: array, items: {type: array, items: {type: integer}}}
+            limit: {type: string, description: 'Why there are no more, as a word.'}
+            why: {type: string}
         headroom:
           title: Headroom
           type: object

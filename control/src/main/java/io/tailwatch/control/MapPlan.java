@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tailwatch.paths.map.RegionMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param founds whether it is the first map of a team that forms beside others
  * @param endTick the first tick that its team no longer does, once that has been decided
  */
-public record MapPlan(long fromTick, RegionMap map, int team, boolean founds, @Nullable Long endTick) {
+public record MapPlan(long fromTick, RegionMap map, @JsonInclude(Include.NON_DEFAULT) int team, @JsonInclude(Include.NON_DEFAULT) boolean founds, @JsonInclude(Include.NON_NULL) @Nullable Long endTick) {
     /** Earlier releases stored plans with this first tick, for joining servers to practise on. */
     static final long NEVER = Long.MAX_VALUE;
 

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.tailwatch.control.steering.TeamLimit;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
@@ -112,6 +113,13 @@ final class ServerGauges {
             Gauge.builder("tailwatch.draining", () -> Drain.of(liveness, self).cause() == cause ? 1 : 0)
                     .description("1 while this server gives its work to the others for that cause")
                     .tag("cause", cause.label())
+                    .register(registry);
+        }
+        gauges.add("teams", "Teams of servers, each of which computes every result", now -> now.teams().count());
+        for (TeamLimit limit : TeamLimit.values()) {
+            Gauge.builder("tailwatch.teams.limit", () -> core.teamLimit() == limit ? 1 : 0)
+                    .description("1 while that is why there are no more teams")
+                    .tag("cause", limit.label())
                     .register(registry);
         }
         gauges.add("queries", "Standing queries", now -> now.headroom().queries());

@@ -53,6 +53,7 @@ record ServerStatus(
         List<Integer> controlVoters,
         List<Shard> shards,
         @Nullable Regions map,
+        TeamStatus teams,
         List<String> problems,
         long processCpuMs,
         long rssBytes,
@@ -81,7 +82,7 @@ record ServerStatus(
         }
     }
 
-    /** A map without its cuts, each of which is a vehicle's place. */
+    /** The first team's map's number, and the servers that have a region in any team. A map's cuts are vehicles' places. */
     record Regions(long number, List<Integer> servers) {}
 
     static Optional<RegionMap> mapOf(ClusterState state) {
@@ -133,8 +134,9 @@ record ServerStatus(
                 mapOf(clusterState)
                         .map(map -> new Regions(
                                 map.number(),
-                                IntStream.of(map.servers()).boxed().toList()))
+                                clusterState.teams().serversAt(clusterState.fixedThrough()).stream().flatMap(List::stream).sorted().toList()))
                         .orElse(null),
+                TeamStatus.of(clusterState, core.teamLimit()),
                 Stream.of(
                                 core.problems().stream(),
                                 ZoneProblems.of(liveness.members(), groups, config.shards()).stream(),

@@ -66,11 +66,12 @@ final class Simulation {
     private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
     private final Relapses relapses = new Relapses();
+    private final TeamCheck teams = new TeamCheck();
 
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
         this.scenario = scenario;
         world = new World(scenario.seed(), trace);
-        cluster = new SimulatedCluster(world, scenario.config(), seams);
+        cluster = new SimulatedCluster(world, scenario.config(), teams.listening(seams));
         crew = new Crew(cluster, this::record);
         exports = new Exports(crew);
     }
@@ -118,6 +119,7 @@ final class Simulation {
         world.every(500, () -> {
             cluster.observe(this::record);
             relapses.look(cluster);
+            teams.look(cluster);
         });
         scenario.script().play(crew, injector);
         injector.heal();
@@ -147,6 +149,7 @@ final class Simulation {
         }
         // The last client may have heard of an expiry that the successions have yet to see.
         world.run(LOOK_MILLIS);
+        teams.breaches().forEach(this::complain);
         return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
     }
 

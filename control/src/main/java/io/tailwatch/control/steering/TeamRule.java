@@ -219,9 +219,12 @@ final class TeamRule {
                 .filter(liveness::isUp)
                 .flatMap(server -> RegionLoad.of(liveness, server).stream())
                 .toList();
-        return loads.size() < measured.length || !team.hasBegunBy(reviewedTick - NEWS_TICKS)
-                ? OptionalDouble.empty()
-                : OptionalDouble.of(
-                        loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0 / Math.min(servers, loads.size()));
+        if (loads.size() < measured.length || !team.hasBegunBy(reviewedTick - NEWS_TICKS)) {
+            return OptionalDouble.empty();
+        }
+        // One hot spot may be too much for its region, however idle the others are.
+        boolean overloaded = Arrays.stream(measured).anyMatch(server -> Progress.of(liveness, server).overloaded());
+        double sum = loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0;
+        return OptionalDouble.of(overloaded ? 1 : sum / Math.min(servers, loads.size()));
     }
 }

@@ -6,6 +6,7 @@ import io.tailwatch.paths.store.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -61,6 +62,12 @@ final class ResultReply {
 
     /** @param ticks those that were asked for, which take the records */
     static Summary read(byte[] reply, List<TickResults> ticks) {
+        long firstTick = ticks.getFirst().tick();
+        return read(reply, (part, in) -> ticks.get((int) (part.tick() - firstTick)).accept(part, in));
+    }
+
+    /** @param taker reads a part's records, and the zero after them */
+    static Summary read(byte[] reply, BiConsumer<Part.Label, ByteReader> taker) {
         ByteReader in = new ByteReader(reply);
         long nextHeldTick = in.unsigned();
         Set<Integer> missed =
@@ -70,7 +77,7 @@ final class ResultReply {
         for (; in.hasMore(); parts++) {
             Part.Label part = Part.Label.read(in);
             wholeBytes += in.unsigned();
-            ticks.get((int) (part.tick() - ticks.getFirst().tick())).accept(part, in);
+            taker.accept(part, in);
         }
         return new Summary(nextHeldTick, missed, parts, wholeBytes);
     }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 public record CriticalPath(long tick, boolean late, List<Leg> steps) {
     public record Leg(String step, int server, long ms) {}
 
-    private static final Set<Step> OF_TEAMS = EnumSet.range(Step.START, Step.MERGE);
+    private static final Set<Step> OF_TEAMS = EnumSet.complementOf(EnumSet.of(Step.SEAL, Step.SERVE, Step.WRITE));
 
     /** A region that lacks one of these was not done with it when the searches stopped. */
     private static final Set<Step> OF_EVERY_REGION = EnumSet.of(Step.START, Step.LOAD, Step.SEARCH, Step.MERGE);

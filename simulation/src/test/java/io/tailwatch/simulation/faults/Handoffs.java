@@ -3,6 +3,8 @@ package io.tailwatch.simulation.faults;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.control.Team;
+import io.tailwatch.control.Teams;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
@@ -54,14 +56,16 @@ public final class Handoffs {
         Control control = through.running().core().control();
         long closed =
                 Math.min(control.view().closed(), crew.cluster.config.schedule().lastClosedAt(crew.world.millis()));
-        MapPlan latest = control.view().clusterState().latestPlan().orElse(null);
+        Teams teams = control.view().clusterState().teams();
+        List<Team> staying = teams.staying();
+        MapPlan latest = staying.isEmpty() ? null : staying.get(Math.floorMod(closed, staying.size())).latest();
         if (latest == null || latest.fromTick() > closed) {
             return OptionalLong.empty();
         }
         RegionMap old = latest.map();
         int[] owners = Arrays.stream(old.owners()).map(moves.of(old)).toArray();
-        var map = new RegionMap(old.number() + 1, old.servers(), old.keys(), old.vehicles(), owners);
-        var _ = control.submit(new Command.Plan(new MapPlan(closed + 2, map), false));
+        var map = new RegionMap(teams.nextNumber(), old.servers(), old.keys(), old.vehicles(), owners);
+        var _ = control.submit(new Command.Plan(new MapPlan(closed + 2, map, latest.team()), false));
         return OptionalLong.of(closed + 2);
     }
 

@@ -85,6 +85,22 @@ public final class Injector {
         world.after(millis, set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1));
     }
 
+    /** The same, until what it returns is run or all is healed. */
+    public Runnable overloadAll(double factor) {
+        Disturbance period = witness.disturbance("overload", Disturbance.EVERY_SERVER);
+        Runnable undo = set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1);
+        Runnable cure = () -> {
+            undo.run();
+            period.toMs = world.millis();
+        };
+        cures.add(cure);
+        return () -> {
+            if (cures.remove(cure)) {
+                cure.run();
+            }
+        };
+    }
+
     /** Cuts links between servers of which all keep a majority. No seed draws this, since that would change every seed's plan. */
     public void cutApart(Wires.Cut cut, double millis) {
         witness.disturbance("a cut", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;

@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /** One run: {@link #drive} is timed, and {@link #check} comes afterwards so that it disturbs nothing. */
 public final class Bench {
@@ -198,9 +199,12 @@ public final class Bench {
                 .valueStream()
                 .map(JsonNode::asInt)
                 .toList();
-        hadRegions.stream()
-                .filter(id -> !mapped.isEmpty() && !mapped.contains(id))
-                .forEach(seenDown::add);
+        JsonNode teams = status.path("teams");
+        Set<Integer> planned = teams.path("servers").valueStream().flatMap(JsonNode::valueStream).map(JsonNode::asInt).collect(Collectors.toSet());
+        // A server has no region on its way to a new team.
+        if (!mapped.isEmpty() && !teams.path("limit").asText().equals("forming")) {
+            hadRegions.stream().filter(id -> !mapped.contains(id) && !planned.contains(id)).forEach(seenDown::add);
+        }
         if (clock.millis() >= schedule.closeMillis(plan.firstTick())) {
             hadRegions.addAll(mapped);
         }
