@@ -44,12 +44,7 @@ final class ServerGauges {
     }
 
     static void register(
-            MeterRegistry registry,
-            Supplier<ServerStatus> status,
-            Core core,
-            Liveness liveness,
-            int self,
-            int replicas) {
+            MeterRegistry registry, Supplier<ServerStatus> status, Core core, Liveness liveness, int self) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tailwatch.build.info", () -> 1)
@@ -87,7 +82,7 @@ final class ServerGauges {
                 "Shards with a replica that is missing or behind",
                 now -> now.shards().stream()
                         .filter(shard -> shard.replicas().size()
-                                < Math.min(replicas, now.servers().size()))
+                                < Math.min(now.replicas(), now.servers().size()))
                         .count());
         gauges.add(
                 "vehicles",
