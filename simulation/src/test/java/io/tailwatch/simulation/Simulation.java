@@ -26,8 +26,11 @@ import java.util.function.Consumer;
 
 /** One run: starts a cluster under load, injects faults, heals them all, demands recovery, and checks the history. */
 final class Simulation {
-    /** @param digest equal for two runs only if the same things happened at the same times */
-    record Outcome(Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest) {
+    /**
+     * @param digest equal for two runs only if the same things happened at the same times
+     * @param computedTwice see {@link TeamCheck#computedTwice}
+     */
+    record Outcome(Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest, int computedTwice) {
         @Override
         public String toString() {
             return "Seed %d broke %s\n%s\n%s".formatted(scenario.seed(), broken, scenario, report);
@@ -96,7 +99,7 @@ final class Simulation {
             simulation.exports.check(simulation.history, findings);
             lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(
-                    scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
+                    scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest(), simulation.teams.computedTwice());
         } catch (World.Broken | RuntimeException | AssertionError failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
@@ -105,7 +108,7 @@ final class Simulation {
                     Set.of(Rule.UNEXPECTED),
                     report.toString(),
                     simulation.history,
-                    simulation.world.digest());
+                    simulation.world.digest(), simulation.teams.computedTwice());
         }
     }
 

@@ -72,6 +72,8 @@ final class SteppedGateway {
     final Map<Integer, Long> nameDelays = new HashMap<>();
 
     final Set<Integer> absentShards = new HashSet<>();
+    List<List<Integer>> teams = List.of(List.of(0, 1, 2));
+
     boolean mayBeAhead;
     long renewedAt;
     int nameQuestions;
@@ -192,7 +194,7 @@ final class SteppedGateway {
         }
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
-                new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add);
+                new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add, _ -> teams);
         streams = new Streams(
                 platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
