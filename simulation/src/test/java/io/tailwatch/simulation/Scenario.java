@@ -35,10 +35,22 @@ record Scenario(
     /** Runs the world for as long as faults are to go on. The servers and the clients are just starting. */
     interface Script {
         void play(Crew crew, Injector injector);
+
+        /** If not, see {@link OneTeam}. */
+        default boolean allowsTeams() {
+            return false;
+        }
+    }
+
+    interface WithTeams extends Script {
+        @Override
+        default boolean allowsTeams() {
+            return true;
+        }
     }
 
     /** So many faults at random times. A few kinds, each met often, get further than a little of everything. */
-    record RandomFaults(List<Fault> kinds, int count, int seconds) implements Script {
+    record RandomFaults(List<Fault> kinds, int count, int seconds) implements WithTeams {
         @Override
         public void play(Crew crew, Injector injector) {
             World world = crew.world;
@@ -59,7 +71,7 @@ record Scenario(
         }
     }
 
-    record Disastrous(Disaster disaster, int lesserFaults) implements Script {
+    record Disastrous(Disaster disaster, int lesserFaults) implements WithTeams {
         @Override
         public void play(Crew crew, Injector injector) {
             crew.world.run(crew.world.between(6000, 9000));

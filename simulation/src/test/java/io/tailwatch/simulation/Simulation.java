@@ -74,7 +74,7 @@ final class Simulation {
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
         this.scenario = scenario;
         world = new World(scenario.seed(), trace);
-        cluster = new SimulatedCluster(world, scenario.config(), teams.listening(seams));
+        cluster = new SimulatedCluster(world, scenario.config(), teams.listening(scenario.script().allowsTeams() ? seams : OneTeam.beside(seams)));
         crew = new Crew(cluster, this::record);
         exports = new Exports(crew);
     }

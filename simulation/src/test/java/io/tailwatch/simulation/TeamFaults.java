@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Waits for a moment in the life of teams, and then lets faults strike. It fails if that moment never comes. */
-record TeamFaults(Moment moment, List<Fault> kinds, int count, int seconds) implements Scenario.Script {
+record TeamFaults(Moment moment, List<Fault> kinds, int count, int seconds) implements Scenario.WithTeams {
     enum Moment {
         /** The first team has begun to give up servers. */
         SPLIT,

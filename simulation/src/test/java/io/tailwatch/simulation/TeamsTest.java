@@ -19,6 +19,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** With no fault the simulation demands every result on time, so these also show that forming and merging cost none. */
 class TeamsTest {
+    private static Simulation.Outcome pass(long seed, int servers, int shards, int zones, Scenario.WithTeams script) {
+        return Simulation.pass(new Scenario(seed, servers, shards, 12, false, 20, zones, script));
+    }
+
     private static Core core(Crew crew) {
         return crew.cluster.server(crew.cluster.consensus.leaderOf(Groups.CONTROL)).running().core();
     }
@@ -37,14 +41,14 @@ class TeamsTest {
                 "6; 2; ZONES; [[0, 2, 4], [1, 3, 5]]"
             })
     void teamsFormByThemselvesAndStay(int servers, int zones, TeamLimit limit, String expected) {
-        Simulation.Outcome outcome = Simulation.pass(new Scenario(1, servers, 2, 12, false, 20, zones, (crew, _) -> {
+        Simulation.Outcome outcome = pass(1, servers, 2, zones, (crew, _) -> {
             crew.world.run(70_000);
             for (int look = 0; look < 20; look++) {
                 assertThat(teams(crew)).hasToString(expected);
                 assertThat(core(crew).teamLimit()).isEqualTo(limit);
                 crew.world.run(1000);
             }
-        }));
+        });
         assertThat(outcome.computedTwice() > 0).isEqualTo(servers > 3);
     }
 
@@ -56,7 +60,7 @@ class TeamsTest {
             AtomicLong from = new AtomicLong();
             int team = seed % 2;
             double phase = 290.0 * seed;
-            Simulation.Outcome outcome = Simulation.pass(new Scenario(seed, 6, 1, 12, false, 20, 2, (crew, injector) -> {
+            Simulation.Outcome outcome = pass(seed, 6, 1, 2, (crew, injector) -> {
                 TeamFaults.awaitTeams(crew, 2);
                 crew.world.run(10_000 + phase);
                 List<Integer> leaders = List.of(
@@ -66,7 +70,7 @@ class TeamsTest {
                 from.set(crew.tick() - 2);
                 injector.inject(fault, crew.cluster.server(victim.get()), millis);
                 crew.world.run(millis + 10_000);
-            }));
+            });
             List<Long> elsewhere = outcome.all(Event.Opened.class).stream()
                     .filter(opened -> opened.topic().equals(Event.Topic.ofFeed("watched"))
                             && opened.exchange().server() != victim.get()
@@ -83,7 +87,7 @@ class TeamsTest {
 
     @Test
     void overloadedTeamsMergeAndWaitLongerEachTime() {
-        Simulation.pass(new Scenario(2, 4, 2, 12, false, 20, (crew, injector) -> {
+        pass(2, 4, 2, 0, (crew, injector) -> {
             List<Long> ticksToForm = new ArrayList<>();
             TeamFaults.awaitTeams(crew, 2);
             for (int round = 0; round < 2; round++) {
@@ -100,30 +104,30 @@ class TeamsTest {
                 ticksToForm.add(crew.tick() - merged);
             }
             assertThat(ticksToForm.getLast()).isGreaterThan(ticksToForm.getFirst() + 50);
-        }));
+        });
     }
 
     @Test
     void teamsMergeWhenTooFewServersStay() {
-        Simulation.pass(new Scenario(3, 4, 2, 12, false, 20, (crew, injector) -> {
+        pass(3, 4, 2, 0, (crew, injector) -> {
             TeamFaults.awaitTeams(crew, 2);
             crew.world.run(10_000);
             injector.inject(Fault.RETIRE_SERVER, crew.cluster.server(3), 1000);
             TeamFaults.awaitTeams(crew, 1);
             crew.world.run(10_000);
             assertThat(teams(crew)).containsExactly(List.of(0, 1, 2));
-        }));
+        });
     }
 
     @Test
     void theFirstTeamsZoneIsLostAndComesBack() {
-        Simulation.pass(new Scenario(4, 6, 2, 12, false, 20, 3, (crew, injector) -> {
+        pass(4, 6, 2, 3, (crew, injector) -> {
             TeamFaults.awaitTeams(crew, 3);
             crew.world.run(10_000);
             injector.inject(Fault.ZONE_POWER_CUT, crew.cluster.server(0), 15_000);
             crew.world.run(10_000);
             assertThat(teams(crew)).containsExactly(List.of(2, 5), List.of(1, 4));
             TeamFaults.awaitTeams(crew, 3);
-        }));
+        });
     }
 }

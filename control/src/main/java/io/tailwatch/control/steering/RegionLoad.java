@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param hasWork whether it has paths, and the cluster has queries
  */
 public record RegionLoad(int percent, boolean hasWork) {
-    private static final String SUBJECT = "busy";
+    public static final String SUBJECT = "busy";
 
     /** From any thread. */
     public void announce(Liveness liveness) {
