@@ -151,7 +151,11 @@ final class StatusCommand implements Callable<Integer> {
         tenureOf(status).ifPresent(System.out::println);
         JsonNode teams = status.path("teams");
         if (teams.isObject()) {
-            System.out.printf("Teams: %s, of servers %s. No more, since %s.%n", teams.path("count"), teams.path("servers"), teams.path("why").asText());
+            System.out.printf(
+                    "Teams: %s, of servers %s. No more, since %s.%n",
+                    teams.path("count"),
+                    teams.path("servers"),
+                    teams.path("why").asText());
         }
         JsonNode headroom = status.path("headroom");
         System.out.printf(

@@ -118,7 +118,8 @@ public record ClusterState(
         List<Team> teams = teams().staying();
         return membership.members().stream()
                 .map(Member::id)
-                .filter(server -> !teams.isEmpty() && teams.stream().noneMatch(team -> team.latest().includes(server)))
+                .filter(server -> !teams.isEmpty()
+                        && teams.stream().noneMatch(team -> team.latest().includes(server)))
                 .collect(Collectors.toSet());
     }
 

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param founds whether it is the first map of a team that forms beside others
  * @param endTick the first tick that its team no longer does, once that has been decided
  */
-public record MapPlan(long fromTick, RegionMap map, @JsonInclude(Include.NON_DEFAULT) int team, @JsonInclude(Include.NON_DEFAULT) boolean founds, @JsonInclude(Include.NON_NULL) @Nullable Long endTick) {
+public record MapPlan(
+        long fromTick,
+        RegionMap map,
+        @JsonInclude(Include.NON_DEFAULT) int team,
+        @JsonInclude(Include.NON_DEFAULT) boolean founds,
+        @JsonInclude(Include.NON_NULL) @Nullable Long endTick) {
     /** Earlier releases stored plans with this first tick, for joining servers to practise on. */
     static final long NEVER = Long.MAX_VALUE;
 

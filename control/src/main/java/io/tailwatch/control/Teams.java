@@ -55,7 +55,8 @@ public record Teams(List<MapPlan> plans) {
 
     /** The plan that gives the server its region at that tick. One that has none follows the first team. */
     public Optional<MapPlan> planOf(int server, long tick) {
-        List<MapPlan> inForce = at(tick).stream().map(team -> team.planFor(tick)).toList();
+        List<MapPlan> inForce =
+                at(tick).stream().map(team -> team.planFor(tick)).toList();
         return inForce.stream()
                 .filter(plan -> plan.includes(server))
                 .max(Comparator.comparing((MapPlan plan) -> plan.fromTick() <= tick)
@@ -95,7 +96,8 @@ public record Teams(List<MapPlan> plans) {
             if (team.hasEndedBy(fixedThrough - ENDED_KEPT_TICKS)) {
                 return Stream.empty();
             }
-            boolean losesServers = Arrays.stream(plan.map().servers()).anyMatch(server -> team.uses(server, plan.fromTick()));
+            boolean losesServers =
+                    Arrays.stream(plan.map().servers()).anyMatch(server -> team.uses(server, plan.fromTick()));
             return team.plans().stream().map(old -> losesServers ? old.endingBy(plan.fromTick()) : old);
         });
         return new Teams(Stream.concat(kept, Stream.of(plan))

@@ -72,7 +72,8 @@ final class Transition {
             case Command.Rewind(long tick) -> draft.clusterState = draft.clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) ->
                 change(draft.clusterState.teams().planning(plan, recovery, draft.fixedThrough()));
-            case Command.EndTeam(int team, long fromTick) -> change(draft.clusterState.teams().ending(team, fromTick));
+            case Command.EndTeam(int team, long fromTick) ->
+                change(draft.clusterState.teams().ending(team, fromTick));
             case Command.SetBackfill _ -> {}
             case Command.Suspend(int shard, int generation, int unusedTicks) ->
                 change(shard, line -> line.suspending(generation, draft.fixedThrough(), unusedTicks));

@@ -30,7 +30,8 @@ class TeamsTest {
 
     @Test
     void aFreedServerFollowsTheFirstTeamUntilItsOwnBegins() {
-        assertThat(List.of(mapOf(3, 9), mapOf(3, 19), mapOf(3, 20), mapOf(0, 20))).containsExactly(1L, 2L, 3L, 2L);
+        assertThat(List.of(mapOf(3, 9), mapOf(3, 19), mapOf(3, 20), mapOf(0, 20)))
+                .containsExactly(1L, 2L, 3L, 2L);
         assertThat(teams.serversAt(19)).containsExactly(List.of(0, 1, 2));
         assertThat(teams.serversAt(20)).containsExactly(List.of(0, 1, 2), List.of(3, 4));
     }

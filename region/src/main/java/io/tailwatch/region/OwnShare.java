@@ -12,7 +12,7 @@ public record OwnShare(int fromLot, int untilLot) {
 
     public static final OwnShare ALL = new OwnShare(0, LOTS);
 
-    /** @param teams each one's servers. A server that is in none has all. */
+    /** Among teams with these servers. A server that is in none has all. */
     public static OwnShare of(int server, List<List<Integer>> teams) {
         int all = teams.stream().mapToInt(List::size).sum();
         int before = 0;

@@ -44,7 +44,10 @@ final class ReadinessGate {
     private boolean hasRegion(ClusterState state) {
         long closed = clock.closed();
         return state.fixedThrough() >= closed
-                && state.teams().planOf(self, closed).filter(plan -> plan.includes(self)).isPresent()
+                && state.teams()
+                        .planOf(self, closed)
+                        .filter(plan -> plan.includes(self))
+                        .isPresent()
                 && !state.withoutRegion().contains(self);
     }
 }

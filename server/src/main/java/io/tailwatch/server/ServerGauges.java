@@ -110,7 +110,10 @@ final class ServerGauges {
                     .tag("cause", cause.label())
                     .register(registry);
         }
-        gauges.add("teams", "Teams of servers, each of which computes every result", now -> now.teams().count());
+        gauges.add(
+                "teams",
+                "Teams of servers, each of which computes every result",
+                now -> now.teams().count());
         for (TeamLimit limit : TeamLimit.values()) {
             Gauge.builder("tailwatch.teams.limit", () -> core.teamLimit() == limit ? 1 : 0)
                     .description("1 while that is why there are no more teams")

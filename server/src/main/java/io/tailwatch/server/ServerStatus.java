@@ -139,7 +139,10 @@ record ServerStatus(
                 mapOf(clusterState)
                         .map(map -> new Regions(
                                 map.number(),
-                                clusterState.teams().serversAt(clusterState.fixedThrough()).stream().flatMap(List::stream).sorted().toList()))
+                                clusterState.teams().serversAt(clusterState.fixedThrough()).stream()
+                                        .flatMap(List::stream)
+                                        .sorted()
+                                        .toList()))
                         .orElse(null),
                 TeamStatus.of(clusterState, core.teamLimit()),
                 Stream.of(

@@ -30,7 +30,8 @@ final class Simulation {
      * @param digest equal for two runs only if the same things happened at the same times
      * @param computedTwice see {@link TeamCheck#computedTwice}
      */
-    record Outcome(Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest, int computedTwice) {
+    record Outcome(
+            Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest, int computedTwice) {
         @Override
         public String toString() {
             return "Seed %d broke %s\n%s\n%s".formatted(scenario.seed(), broken, scenario, report);
@@ -74,7 +75,10 @@ final class Simulation {
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
         this.scenario = scenario;
         world = new World(scenario.seed(), trace);
-        cluster = new SimulatedCluster(world, scenario.config(), teams.listening(scenario.script().allowsTeams() ? seams : OneTeam.beside(seams)));
+        cluster = new SimulatedCluster(
+                world,
+                scenario.config(),
+                teams.listening(scenario.script().allowsTeams() ? seams : OneTeam.beside(seams)));
         crew = new Crew(cluster, this::record);
         exports = new Exports(crew);
     }
@@ -99,7 +103,12 @@ final class Simulation {
             simulation.exports.check(simulation.history, findings);
             lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(
-                    scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest(), simulation.teams.computedTwice());
+                    scenario,
+                    findings.broken(),
+                    findings.report(),
+                    simulation.history,
+                    simulation.world.digest(),
+                    simulation.teams.computedTwice());
         } catch (World.Broken | RuntimeException | AssertionError failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
@@ -108,7 +117,8 @@ final class Simulation {
                     Set.of(Rule.UNEXPECTED),
                     report.toString(),
                     simulation.history,
-                    simulation.world.digest(), simulation.teams.computedTwice());
+                    simulation.world.digest(),
+                    simulation.teams.computedTwice());
         }
     }
 

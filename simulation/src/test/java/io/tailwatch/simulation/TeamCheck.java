@@ -47,21 +47,23 @@ final class TeamCheck {
     }
 
     private Object listening(Peers peers) {
-        return Proxy.newProxyInstance(Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, (_, method, arguments) -> {
-            if (method.getName().equals("serve") && arguments[0] == Topic.RESULTS) {
-                Peers.Handler store = (Peers.Handler) arguments[1];
-                arguments[1] = (Peers.Handler) (from, request) -> {
-                    CompletableFuture<byte[]> reply = store.handle(from, request);
-                    Futures.ifSucceeds(reply, bytes -> ServedParts.in(bytes).forEach(this::accept));
-                    return reply;
-                };
-            }
-            try {
-                return method.invoke(peers, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
+        return Proxy.newProxyInstance(
+                Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("serve") && arguments[0] == Topic.RESULTS) {
+                        Peers.Handler store = (Peers.Handler) arguments[1];
+                        arguments[1] = (Peers.Handler) (from, request) -> {
+                            CompletableFuture<byte[]> reply = store.handle(from, request);
+                            Futures.ifSucceeds(
+                                    reply, bytes -> ServedParts.in(bytes).forEach(this::accept));
+                            return reply;
+                        };
+                    }
+                    try {
+                        return method.invoke(peers, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 
     private void accept(Served part) {

@@ -31,7 +31,11 @@ record TeamFaults(Moment moment, List<Fault> kinds, int count, int seconds) impl
     @Override
     public void play(Crew crew, Injector injector) {
         World world = crew.world;
-        await(crew, "a split", core -> core.teamLimit() == TeamLimit.FORMING && !state(core).withoutRegion().isEmpty());
+        await(
+                crew,
+                "a split",
+                core -> core.teamLimit() == TeamLimit.FORMING
+                        && !state(core).withoutRegion().isEmpty());
         if (moment != Moment.SPLIT) {
             awaitTeams(crew, 2);
         }

@@ -24,7 +24,10 @@ class TeamsTest {
     }
 
     private static Core core(Crew crew) {
-        return crew.cluster.server(crew.cluster.consensus.leaderOf(Groups.CONTROL)).running().core();
+        return crew.cluster
+                .server(crew.cluster.consensus.leaderOf(Groups.CONTROL))
+                .running()
+                .core();
     }
 
     private static List<List<Integer>> teams(Crew crew) {
@@ -66,7 +69,10 @@ class TeamsTest {
                 List<Integer> leaders = List.of(
                         crew.cluster.consensus.leaderOf(Groups.CONTROL),
                         crew.cluster.consensus.leaderOf(crew.cluster.consensus.newestOf(0)));
-                victim.set(teams(crew).get(team).stream().filter(id -> !leaders.contains(id)).findFirst().orElseThrow());
+                victim.set(teams(crew).get(team).stream()
+                        .filter(id -> !leaders.contains(id))
+                        .findFirst()
+                        .orElseThrow());
                 from.set(crew.tick() - 2);
                 injector.inject(fault, crew.cluster.server(victim.get()), millis);
                 crew.world.run(millis + 10_000);

@@ -29,7 +29,8 @@ final class TeamMaps {
     /** One range of equal cost for each server. */
     static RegionMap first(List<Integer> servers, Collection<CostProfile> profiles) {
         TeamMaps maps = new TeamMaps(profiles);
-        maps.divide(maps.costs, servers.stream().map(server -> new Share(server, 1)).toList());
+        maps.divide(
+                maps.costs, servers.stream().map(server -> new Share(server, 1)).toList());
         return RegionMap.of(0, servers.stream().mapToInt(Integer::intValue).toArray(), maps.ownerFrom);
     }
 

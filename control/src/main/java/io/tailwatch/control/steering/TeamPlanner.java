@@ -49,7 +49,8 @@ final class TeamPlanner {
     private List<List<Integer>> lastServers = List.of();
     private long changedTick;
 
-    TeamPlanner(Liveness liveness, TickClock clock, DoubleSupplier roomShare, Function<Fitness, MapPlanner> newPlanner) {
+    TeamPlanner(
+            Liveness liveness, TickClock clock, DoubleSupplier roomShare, Function<Fitness, MapPlanner> newPlanner) {
         this.liveness = liveness;
         this.clock = clock;
         this.newPlanner = newPlanner;
@@ -103,7 +104,8 @@ final class TeamPlanner {
         List<Team> teams = state.teams().staying();
         noteChanges(teams, tick);
         List<List<Integer>> lineup = rule.wanted() == 1 ? List.of() : rule.lineup(state);
-        boolean hasBegun = Arrays.stream(up).anyMatch(server -> Progress.of(liveness, server).hasBegun());
+        boolean hasBegun = Arrays.stream(up)
+                .anyMatch(server -> Progress.of(liveness, server).hasBegun());
         List<Turn> turns = IntStream.range(0, teams.size())
                 .mapToObj(index -> new Turn(
                         state,
@@ -143,7 +145,8 @@ final class TeamPlanner {
     }
 
     /** The servers that a team's next map may have: its own but for any that it gives up now, and those for it that no other team uses. */
-    private List<Integer> allotted(ClusterState state, List<Team> teams, int index, List<List<Integer>> lineup, long tick) {
+    private List<Integer> allotted(
+            ClusterState state, List<Team> teams, int index, List<List<Integer>> lineup, long tick) {
         List<Integer> own = teams.get(index).servers();
         if (lineup.isEmpty()) {
             return teams.size() > 1
@@ -156,8 +159,8 @@ final class TeamPlanner {
                 && teams.stream().flatMap(team -> team.servers().stream()).allMatch(server -> isWell(state, server))
                 && own.stream().anyMatch(wanted::contains)
                 && IntStream.range(0, index)
-                        .allMatch(earlier ->
-                                lineup.get(earlier).containsAll(teams.get(earlier).servers()));
+                        .allMatch(earlier -> lineup.get(earlier)
+                                .containsAll(teams.get(earlier).servers()));
         List<Integer> givenUp = own.reversed().stream()
                 .filter(server -> !wanted.contains(server))
                 .limit(givesUp ? Math.max(1, own.size() / GIVEN_UP_AT_ONCE) : 0)
@@ -214,17 +217,14 @@ final class TeamPlanner {
 
     /** It waits for a server that is silent, which is soon back or lost. */
     private Optional<Making> merge(ClusterState state, List<Team> teams, long tick) {
-        Team heir = teams.stream()
-                .filter(team -> team.hasBegunBy(tick))
-                .findFirst()
-                .orElse(teams.getFirst());
+        Team heir =
+                teams.stream().filter(team -> team.hasBegunBy(tick)).findFirst().orElse(teams.getFirst());
         if (heir.plansAfter(tick) > 1
                 || !teams.stream().flatMap(team -> team.servers().stream()).allMatch(liveness::isUp)) {
             return Optional.empty();
         }
-        long fromTick = teams.stream()
-                .mapToLong(team -> team.latest().fromTick())
-                .reduce(tick + MERGE_LEAD_TICKS, Math::max);
+        long fromTick =
+                teams.stream().mapToLong(team -> team.latest().fromTick()).reduce(tick + MERGE_LEAD_TICKS, Math::max);
         List<RegionMap> maps = teams.stream().map(team -> team.latest().map()).toList();
         List<CostProfile> profiles = planner(heir.id()).profiles(heir);
         planner(heir.id()).awaitReportsFrom(fromTick);

@@ -19,12 +19,12 @@ final class TeamRule {
     /** What the smallest team may need, of a tick and of its regions' room. */
     private record Limits(double time, double memory) {}
 
-    /** Its load may then grow by half before the teams would merge. */
-    private static final Limits TO_FORM = new Limits(0.45, 0.5);
+    /** The time is reckoned from a larger team's, which is about a fifth too high, since fewer regions probe each other less. */
+    private static final Limits TO_FORM = new Limits(0.55, 0.5);
 
-    private static final Limits TO_STAY = new Limits(0.7, 0.8);
+    private static final Limits TO_STAY = new Limits(0.75, 0.8);
 
-    static final int MOST_TEAMS = 3;
+    private static final int MOST_TEAMS = 3;
 
     /** A team outlives one of its servers. So three servers are one team. */
     private static final int LEAST_SERVERS = 2;
@@ -32,15 +32,16 @@ final class TeamRule {
     /** As the memory account allows for. */
     private static final double UNEVEN = 1.25;
 
-    static final int TICKS_TO_FORM = 10;
+    /** Ticks that speak for a change count up, and the others down, since a move or the compiler makes some dear. */
+    private static final int TICKS_TO_FORM = 10;
 
     /** While one team has time for every result, a weak one costs none, and most often only lacks a server that is restarting. */
-    static final int TICKS_TO_MERGE = 60;
+    private static final int TICKS_TO_MERGE = 60;
 
-    static final int TICKS_TO_MERGE_IN_HASTE = 2;
+    private static final int TICKS_TO_MERGE_IN_HASTE = 2;
 
     /** After a merge for want of time or memory. It doubles each time that teams do not last, up to about an hour. */
-    static final int LEAST_REST_TICKS = 60;
+    private static final int LEAST_REST_TICKS = 60;
 
     private static final int MOST_REST_TICKS = 64 * LEAST_REST_TICKS;
     private static final int LASTING_TICKS = 600;
@@ -126,11 +127,11 @@ final class TeamRule {
             doubt(state, againstWanted.get(), tick);
             return;
         }
-        tightTicks = 0;
+        tightTicks = Math.max(0, tightTicks - 1);
         hastyTicks = 0;
         if (wanted == present) {
             Optional<TeamLimit> againstMore = objection(state, wanted + 1, TO_FORM);
-            roomyTicks = againstMore.isPresent() ? 0 : roomyTicks + 1;
+            roomyTicks = Math.clamp(roomyTicks + (againstMore.isPresent() ? -1 : 1), 0, TICKS_TO_FORM);
             limit = againstMore.orElse(tick < restsUntilTick ? TeamLimit.RESTING : TeamLimit.FORMING);
             if (roomyTicks >= TICKS_TO_FORM && tick >= restsUntilTick) {
                 want(present + 1);
@@ -142,19 +143,24 @@ final class TeamRule {
         if (objection == TeamLimit.STARTING) {
             return;
         }
-        limit = objection;
+        limit = wanted > present ? limit : objection;
         List<Team> teams = state.teams().staying();
         boolean isUrgent = teams.stream().anyMatch(this::isShort)
- || teams.stream().flatMapToDouble(team -> timeNeeded(team, Integer.MAX_VALUE).stream()).min().orElse(0) > TO_STAY.time;
+                || teams.stream()
+                                .flatMapToDouble(team -> timeNeeded(team, Integer.MAX_VALUE).stream())
+                                .min()
+                                .orElse(0)
+                        > TO_STAY.time;
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
         tightTicks++;
-        boolean givesUpForming = wanted > present && tightTicks >= TICKS_TO_MERGE_IN_HASTE;
+        boolean givesUpForming = wanted > present && (objection != TeamLimit.TIME || tightTicks >= TICKS_TO_FORM);
         if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
             if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
                 restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;
                 restsUntilTick = tick + restTicks;
                 restTicks = Math.min(MOST_REST_TICKS, 2 * restTicks);
             }
+            limit = objection;
             want(givesUpForming ? present : 1);
         }
     }
@@ -215,7 +221,8 @@ final class TeamRule {
     /** The part of a tick that so many servers would take, by what this team takes. An overloaded one drops work, so it says nothing of more than its own. */
     private OptionalDouble timeNeeded(Team team, int servers) {
         int[] measured = team.planFor(reviewedTick - NEWS_TICKS).map().servers();
-        List<RegionLoad> loads = Arrays.stream(measured).boxed()
+        List<RegionLoad> loads = Arrays.stream(measured)
+                .boxed()
                 .filter(liveness::isUp)
                 .flatMap(server -> RegionLoad.of(liveness, server).stream())
                 .toList();
@@ -223,7 +230,8 @@ final class TeamRule {
             return OptionalDouble.empty();
         }
         // One hot spot may be too much for its region, however idle the others are.
-        boolean overloaded = Arrays.stream(measured).anyMatch(server -> Progress.of(liveness, server).overloaded());
+        boolean overloaded = Arrays.stream(measured)
+                .anyMatch(server -> Progress.of(liveness, server).overloaded());
         double sum = loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0;
         return OptionalDouble.of(overloaded ? 1 : sum / Math.min(servers, loads.size()));
     }

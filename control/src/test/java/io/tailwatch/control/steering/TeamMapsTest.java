@@ -18,8 +18,8 @@ class TeamMapsTest {
     void aMergeMovesNoPathAndGivesEveryServerAnEqualCost() {
         for (int seed = 0; seed < 20; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            List<Piece> pieces = Stream.generate(() ->
-                            new Piece(new Cut(random.nextLong(Curve.END), 0), random.nextExponential(), 100))
+            List<Piece> pieces = Stream.generate(
+                            () -> new Piece(new Cut(random.nextLong(Curve.END), 0), random.nextExponential(), 100))
                     .limit(2000)
                     .toList();
             List<CostProfile> profiles = List.of(new CostProfile(0, pieces, 0));
@@ -30,7 +30,8 @@ class TeamMapsTest {
             RegionMap merged = TeamMaps.merged(teams, profiles);
 
             assertThat(pieces)
-                    .allSatisfy(piece -> assertThat(teams).map(map -> owner(map, piece)).contains(owner(merged, piece)));
+                    .allSatisfy(piece ->
+                            assertThat(teams).map(map -> owner(map, piece)).contains(owner(merged, piece)));
             double even = pieces.stream().mapToDouble(Piece::cost).sum() / merged.servers().length;
             for (int server : merged.servers()) {
                 assertThat(pieces.stream()

@@ -63,7 +63,8 @@ final class ResultReply {
     /** @param ticks those that were asked for, which take the records */
     static Summary read(byte[] reply, List<TickResults> ticks) {
         long firstTick = ticks.getFirst().tick();
-        return read(reply, (part, in) -> ticks.get((int) (part.tick() - firstTick)).accept(part, in));
+        return read(
+                reply, (part, in) -> ticks.get((int) (part.tick() - firstTick)).accept(part, in));
     }
 
     /** @param taker reads a part's records, and the zero after them */

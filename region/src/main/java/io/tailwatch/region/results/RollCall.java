@@ -137,7 +137,8 @@ final class RollCall {
     private boolean allMiss(List<Integer> unheard) {
         List<Integer> against = whoDidNotMiss(unheard);
         return (against.isEmpty()
-                        || 2 * (against.size() + unheard.size()) < liveness.counted().size())
+                        || 2 * (against.size() + unheard.size())
+                                < liveness.counted().size())
                 && against.stream().noneMatch(liveness::isUp)
                 && ResultStore.missedServers(liveness).containsAll(unheard);
     }

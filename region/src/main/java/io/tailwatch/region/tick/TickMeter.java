@@ -74,7 +74,9 @@ final class TickMeter {
                 .mapToDouble(stats -> 100 * Math.min(1, wallMillis(stats.matchCpuMs()) / tickMillis))
                 .average()
                 .orElseThrow();
-        new RegionLoad((int) percent, region.pathCount() > 0 && parts.control().queryLoad().standing() > 0)
+        new RegionLoad(
+                        (int) percent,
+                        region.pathCount() > 0 && parts.control().queryLoad().standing() > 0)
                 .announce(parts.liveness());
     }
 

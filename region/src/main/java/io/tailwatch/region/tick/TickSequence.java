@@ -54,7 +54,7 @@ final class TickSequence {
         return OwnShare.of(
                 parts.peers().self(),
                 parts.control().clusterState().teams().serversAt(tick).stream()
-                        .filter(team -> team.stream().allMatch(parts.liveness()::isUp))
+                        .filter(team -> team.stream().noneMatch(parts.liveness()::isQuiet))
                         .toList());
     }
 

@@ -213,8 +213,11 @@ public final class MemoryAccount {
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 footprint.regionShare()
-                        * (pool - (double) (withNames * footprint.bytesPerVehicle() - vehicles * footprint.regionBytesPerVehicle()))
-                        / Math.max(1.0, (double) (vehicles * footprint.regionBytesPerVehicle() + queryLimit.bytesOf(queries))),
+                        * (pool
+                                - (double) (withNames * footprint.bytesPerVehicle()
+                                        - vehicles * footprint.regionBytesPerVehicle()))
+                        / Math.max(1.0, (double)
+                                (vehicles * footprint.regionBytesPerVehicle() + queryLimit.bytesOf(queries))),
                 queryLimit,
                 new Headroom(
                         vehicles,

@@ -33,7 +33,8 @@ public record CriticalPath(long tick, boolean late, List<Leg> steps) {
             long tick, Schedule schedule, Map<Integer, Map<Step, Long>> ends, List<Set<Integer>> teams) {
         return teams.stream()
                 .map(team -> of(tick, schedule, withoutOthers(ends, teams, team), team))
-                .min(Comparator.comparingLong(path -> path.steps.stream().mapToLong(Leg::ms).sum()))
+                .min(Comparator.comparingLong(
+                        path -> path.steps.stream().mapToLong(Leg::ms).sum()))
                 .orElseGet(() -> of(tick, schedule, ends, Set.of()));
     }
 

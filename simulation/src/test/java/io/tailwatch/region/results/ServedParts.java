@@ -12,6 +12,8 @@ import java.util.Map;
 /** Reads a store's reply whole, where a gateway would keep only the first result of each query. */
 public final class ServedParts {
     /**
+     * One part.
+     *
      * @param map under which its region has answered for all of its riders, of so many regions; or 0
      * @param exact by query, its record
      */
@@ -30,7 +32,11 @@ public final class ServedParts {
                 }
             }
             parts.add(new Served(
-                    label.tick(), label.origin(), label.coverage().map(), label.coverage().regions(), exact));
+                    label.tick(),
+                    label.origin(),
+                    label.coverage().map(),
+                    label.coverage().regions(),
+                    exact));
         });
         return parts;
     }

@@ -58,7 +58,9 @@ public final class Handoffs {
                 Math.min(control.view().closed(), crew.cluster.config.schedule().lastClosedAt(crew.world.millis()));
         Teams teams = control.view().clusterState().teams();
         List<Team> staying = teams.staying();
-        MapPlan latest = staying.isEmpty() ? null : staying.get(Math.floorMod(closed, staying.size())).latest();
+        MapPlan latest = staying.isEmpty()
+                ? null
+                : staying.get(Math.floorMod(closed, staying.size())).latest();
         if (latest == null || latest.fromTick() > closed) {
             return OptionalLong.empty();
         }

@@ -34,9 +34,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
 
 /** One run: {@link #drive} is timed, and {@link #check} comes afterwards so that it disturbs nothing. */
 public final class Bench {
@@ -200,10 +200,16 @@ public final class Bench {
                 .map(JsonNode::asInt)
                 .toList();
         JsonNode teams = status.path("teams");
-        Set<Integer> planned = teams.path("servers").valueStream().flatMap(JsonNode::valueStream).map(JsonNode::asInt).collect(Collectors.toSet());
+        Set<Integer> planned = teams.path("servers")
+                .valueStream()
+                .flatMap(JsonNode::valueStream)
+                .map(JsonNode::asInt)
+                .collect(Collectors.toSet());
         // A server has no region on its way to a new team.
         if (!mapped.isEmpty() && !teams.path("limit").asText().equals("forming")) {
-            hadRegions.stream().filter(id -> !mapped.contains(id) && !planned.contains(id)).forEach(seenDown::add);
+            hadRegions.stream()
+                    .filter(id -> !mapped.contains(id) && !planned.contains(id))
+                    .forEach(seenDown::add);
         }
         if (clock.millis() >= schedule.closeMillis(plan.firstTick())) {
             hadRegions.addAll(mapped);
