@@ -1,6 +1,7 @@
 package io.tailwatch.log.leader;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.VehicleRoom;
@@ -15,6 +16,7 @@ import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.log.shards.Gathering;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.TickTrace.Step;
@@ -64,6 +66,7 @@ public final class ShardLeader {
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
     private final AwaitedGateways gateways;
+    private final RepeatCall repeats;
     private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -76,6 +79,9 @@ public final class ShardLeader {
 
     /** The wall clock's tick when this lead began. */
     private long ledSinceTick = TickClock.NEVER;
+
+    /** While its layout is being filled: the newest tick that this server has saved all of. */
+    private long copied = -1;
 
     private long noticedClose = -1;
     private long noticedCloseNanos;
@@ -107,6 +113,7 @@ public final class ShardLeader {
         conflicts = new ConflictRation(parts::nanos, this::isInLog, () -> leading ? room.rations() : 0);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
+        repeats = new RepeatCall(group, parts, this::decide);
         offers = new Gathering<>(parts.loop(), this::decide);
         readers = new Gathering<>(parts.loop(), this::prove);
     }
@@ -131,11 +138,18 @@ public final class ShardLeader {
 
     /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
     public boolean tendSeal(long closedByTheClock) {
-        long closed = sealable(closedByTheClock, parts.clock().lease());
+        Lease lease = parts.clock().lease();
+        long closed = whole(sealable(closedByTheClock, lease), lease);
         if (owesSeal(closed)) {
             decide();
         }
         conflicts.sweep();
+        // A replica that is further behind is catching up, or has long had no leader.
+        if (awaitsSeal(closed)
+                && !awaitsSeal(closed - 1)
+                && rounds.isSealOverdue(parts.clock().millisSinceClose(closed))) {
+            parts.shards().groups().hurry(group);
+        }
         return awaitsSeal(closed);
     }
 
@@ -171,8 +185,9 @@ public final class ShardLeader {
         Lease lease = parts.clock().lease();
         // The time is read first: if the majority holds after that, the reading was the majority's.
         long closed = sealable(parts.clock().closed(), lease);
-        boolean sealing = owesSeal(closed);
-        List<Offer> offered = takeOffers(closed, sealing);
+        long sealThrough = whole(closed, lease);
+        boolean sealing = owesSeal(sealThrough);
+        List<Offer> offered = takeOffers(sealThrough, sealing);
         ShardMachine machine = parts.replicas().get(group);
         if (machine == null || !leading) {
             offered.forEach(offer -> offer.outcomes.complete(Outcomes.NOT_PROPOSED));
@@ -190,7 +205,7 @@ public final class ShardLeader {
             }
         }
         if (sealing) {
-            seal(closed, lease, table);
+            seal(sealThrough, lease, table);
         } else if (!pending.isEmpty()) {
             propose(sealed, table);
         }
@@ -262,6 +277,43 @@ public final class ShardLeader {
         return lease.fixedThrough() < 0 ? -1 : Math.min(closed, parts.clock().lastLeased(lease, group));
     }
 
+    /** A new layout's shard seals no tick before it has all the copies up to that one. */
+    private long whole(long closed, Lease lease) {
+        return lease.generations()
+                .copyingInto(group)
+                .filter(layout -> copiedThrough(layout) < layout.firstTick() - 1)
+                .map(layout -> Math.min(closed, copiedThrough(layout)))
+                .orElse(closed);
+    }
+
+    /** For a shard of that layout, while that is being filled. */
+    public long copiedThrough(Layout layout) {
+        ShardMachine machine = parts.replicas().get(group);
+        return Math.max(
+                Math.max(copied, layout.copiedFrom() - 1),
+                machine == null ? -1 : machine.table().sealed());
+    }
+
+    /** Saves all of the tick after {@link #copiedThrough}, and says whether that worked. The old layout has admitted its vehicles. */
+    public CompletableFuture<Boolean> copy(long tick, List<PackedPositions> batches) {
+        ShardMachine machine = parts.replicas().get(group);
+        if (machine == null || !leading) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var outcomes = Futures.all(
+                batches.stream().map(batch -> add(batch, machine.table())).toList());
+        if (!pending.isEmpty()) {
+            propose(sealed, machine.table());
+        }
+        return outcomes.thenApply(all -> {
+            boolean isWhole = all.stream()
+                    .noneMatch(each ->
+                            each.any(code -> code != Outcome.ACCEPTED.code() && code != PositionTable.REPEATED));
+            copied = isWhole ? Math.max(copied, tick) : copied;
+            return isWhole;
+        });
+    }
+
     /** Past the budget, senders keep the rest and try again. */
     private void spend(BytesInFlight budget, Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
         if (!budget.take(group, offer.batch.bytes())) {
@@ -302,7 +354,9 @@ public final class ShardLeader {
             return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
         }
         boolean seals = entry.sealThrough() > sealed && awaitsSeal(entry.sealThrough());
-        CompletableFuture<byte[]> applied = parts.shards().groups().propose(group, entry.write());
+        Groups groups = parts.shards().groups();
+        CompletableFuture<byte[]> applied =
+                seals ? groups.proposeAwaited(group, entry.write()) : groups.propose(group, entry.write());
         if (seals) {
             Futures.ifSucceeds(applied, _ -> parts.platform().trace().mark(Step.SEAL, entry.sealThrough()));
         }
@@ -352,7 +406,7 @@ public final class ShardLeader {
     /** Also notes whether this server leads. */
     private boolean owesSeal(long closed) {
         if (!leading) {
-            putOffSeal(rounds.grace());
+            repeats.awaitLead();
             ledSinceTick = parts.clock().schedule().tickAt(parts.liveness().nowMillis());
         } else if (closed > noticedClose
                 && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
@@ -365,6 +419,7 @@ public final class ShardLeader {
         sealIsPutOff = parts.nanos() - sealFromNanos < 0
                 || (parts.nanos() - noticedCloseNanos < rounds.watermarkWait().toNanos() && gateways.anyFor(closed));
         leading = leads();
+        sealIsPutOff |= leading && awaitsSeal(closed) && sealed < closed && repeats.holdsUp(closed);
         return leading
                 && !parts.liveness().mayBeAhead()
                 && !sealIsPutOff
