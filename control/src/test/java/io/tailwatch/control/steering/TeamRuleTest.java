@@ -1,0 +1,122 @@
+package io.tailwatch.control.steering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Five servers. Work is in percent of what one can do, and each team's servers share all of it. */
+class TeamRuleTest {
+    private static final List<List<Integer>> ONE = List.of(List.of(0, 1, 2, 3, 4));
+    private static final List<List<Integer>> TWO = List.of(List.of(0, 1, 2), List.of(3, 4));
+
+    private final SteeredCluster cluster = new SteeredCluster(5);
+    private final List<Integer> counts = new ArrayList<>();
+    private boolean hasWork = true;
+
+    private List<List<Integer>> teams() {
+        return cluster.clusterState().teams().serversAt(cluster.closedTick());
+    }
+
+    private void run(int ticks, IntSupplier work) {
+        for (int tick = 0; tick < ticks; tick++) {
+            int all = work.getAsInt();
+            for (List<Integer> team : teams()) {
+                var load = new RegionLoad(Math.min(100, all / team.size()), hasWork);
+                team.forEach(server -> load.announce(cluster.network.ends.get(server)));
+            }
+            cluster.advance(1000);
+            if (counts.isEmpty() || counts.getLast() != teams().size()) {
+                counts.add(teams().size());
+            }
+        }
+    }
+
+    private void assertOneTeamFor(TeamLimit limit) {
+        assertThat(teams()).isEqualTo(ONE);
+        assertThat(cluster.steering.teamLimit()).isEqualTo(limit);
+    }
+
+    private void form() {
+        run(40, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+    }
+
+    @Test
+    void aBusyClusterStaysOneTeam() {
+        run(100, () -> 130);
+        assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void aClusterWithNoTrafficStaysOneTeamSinceAnyMayCome() {
+        hasWork = false;
+        run(60, () -> 1);
+        assertOneTeamFor(TeamLimit.IDLE);
+    }
+
+    @Test
+    void teamsNeedTwiceTheirMemoryToFormAndMergeBeforeItIsShort() {
+        cluster.roomShare = 1.2;
+        run(60, () -> 50);
+        assertOneTeamFor(TeamLimit.MEMORY);
+        cluster.roomShare = 1.3;
+        form();
+        cluster.roomShare = 0.8;
+        run(70, () -> 50);
+        assertThat(teams()).isEqualTo(TWO);
+        // A team of two needs 0.625.
+        cluster.roomShare = 0.75;
+        run(5, () -> 50);
+        assertOneTeamFor(TeamLimit.MEMORY);
+    }
+
+    @Test
+    void teamsMergeWithinSixTicksOnceNoneHasTime() {
+        form();
+        run(6, () -> 250);
+        assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void aWeakTeamIsBorneForAMinute() {
+        form();
+        run(50, () -> 180);
+        assertThat(teams()).isEqualTo(TWO);
+        run(15, () -> 180);
+        assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void aLoadThatWaversRoundTheLimitFormsTeamsOnce() {
+        SplittableRandom random = new SplittableRandom(1);
+        run(600, () -> random.nextInt(60, 155));
+        assertThat(counts).containsExactly(1, 2);
+    }
+
+    @Test
+    void aTeamEndsIfWhatIsLeftOfItCannotHoldThePaths() {
+        form();
+        cluster.roomShare = 1;
+        cluster.network.stalled.add(4);
+        run(12, () -> 100);
+        assertThat(cluster.proposed).anyMatch(Command.EndTeam.class::isInstance);
+        assertThat(teams()).containsExactly(List.of(0, 1, 2, 3));
+    }
+
+    @Test
+    void aLostServerIsAwaitedWhileTheOtherTeamKeepsUpAndTheTeamsAreThenEvened() {
+        form();
+        cluster.network.stalled.add(4);
+        run(2, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+        run(1, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
+        run(16, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1), List.of(2, 3));
+    }
+}
