@@ -9,6 +9,7 @@ import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.region.QueryRoom;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -27,7 +28,7 @@ public final class MemoryAccount {
             long shardVehicles,
             long regionPaths,
             long mostRegionPaths,
-            long regionQueryBytes,
+            QueryRoom queryRoom,
             double roomShare,
             QueryLimit queries,
             Headroom headroom,
@@ -201,6 +202,9 @@ public final class MemoryAccount {
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle())
                 - (double) ((withNames - vehicles) * footprint.bytesPerVehicle());
+        double spare = leftHere - (double) (vehicles * footprint.regionBytesPerVehicle() - unusedBytes);
+        QueryGrant grant = QueryGrant.of(footprint, queries, spare, heapBytes);
+        leftHere -= grant.beyondCharge();
         int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
         // What was admitted under a larger heap comes out of the region's room.
         double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
@@ -210,14 +214,8 @@ public final class MemoryAccount {
                 regionPaths,
                 Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long)
                         fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
-                (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
-                        + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
-                footprint.regionShare()
-                        * (pool
-                                - (double) (withNames * footprint.bytesPerVehicle()
-                                        - vehicles * footprint.regionBytesPerVehicle()))
-                        / Math.max(1.0, (double)
-                                (vehicles * footprint.regionBytesPerVehicle() + queryLimit.bytesOf(queries))),
+                grant.room(),
+                footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -257,14 +255,14 @@ public final class MemoryAccount {
         return limits.mostRegionPaths();
     }
 
-    /** What all the watches of this server's region may keep between ticks, however the queries are spread. */
-    public long regionQueryBytes() {
-        return limits.regionQueryBytes();
+    /** Of this server's region. */
+    public QueryRoom queryRoom() {
+        return limits.queryRoom();
     }
 
     /** The most of all paths and queries that the smallest server's region has room for now. It may be more than 1. */
     public double roomShare() {
-        return Math.max(0, limits.roomShare());
+        return limits.roomShare();
     }
 
     public QueryLimit queryLimit() {
