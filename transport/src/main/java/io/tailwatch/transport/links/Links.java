@@ -20,6 +20,9 @@ import java.util.function.LongSupplier;
 
 /** This server's way to every other member. Network thread only. */
 final class Links implements NoteLinks {
+    /** Echoes and scouts. A lost packet stalls one link. When many are slow it is overload, and checks add to that. */
+    private static final int CHECKS_A_STEP = 2;
+
     final FailureDetector detector;
     final Founding founding;
     final Incarnations incarnations;
@@ -34,6 +37,7 @@ final class Links implements NoteLinks {
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
+    private int checksLeft;
 
     Links(
             Vertx vertx,
@@ -121,7 +125,22 @@ final class Links implements NoteLinks {
     void step() {
         follow(detector.members());
         long now = nanos();
-        byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
+        checksLeft = CHECKS_A_STEP;
+        byServer.values().forEach(route -> route.step(now));
+        for (int server : overdue) {
+            Route route = byServer.get(server);
+            if (route != null && detector.isUp(server) && route.isUnproven()) {
+                if (!takeCheck()) {
+                    return;
+                }
+                route.suspect();
+            }
+            overdue.remove(server);
+        }
+    }
+
+    boolean takeCheck() {
+        return checksLeft-- > 0;
     }
 
     Optional<Route> to(int server) {

@@ -49,6 +49,7 @@ final class Route {
 
     private long suspectedNanos;
     private long confirmedNanos;
+    private long nextScoutNanos;
     private @Nullable Route through;
 
     Route(Links links, Member peer, Hello hello) {
@@ -107,7 +108,7 @@ final class Route {
         copy.run();
     }
 
-    void step(long nowNanos, boolean overdue) {
+    void step(long nowNanos) {
         urgent.keepOpen();
         if (urgent.isOpen()) {
             bulk.keepOpen();
@@ -116,11 +117,13 @@ final class Route {
         bulk.expireCalls(nowNanos);
         if (isSuspected()) {
             links.detector.doubt(peer.id());
-            Optional.ofNullable(hasDetour() ? through : null)
-                    .or(links::anyResponsive)
-                    .ifPresent(this::scout);
-        } else if (overdue) {
-            suspect();
+            if (through != null && hasDetour()) {
+                scout(through);
+            } else if (nowNanos - nextScoutNanos >= 0 && links.takeCheck()) {
+                // Each waits as long again, since a server that nobody reaches is most likely paused or overloaded.
+                nextScoutNanos = nowNanos + (nowNanos - (through == null ? suspectedNanos : confirmedNanos));
+                links.anyResponsive().ifPresent(this::scout);
+            }
         }
     }
 
@@ -143,13 +146,19 @@ final class Route {
         return !echo.isDone();
     }
 
-    void suspect() {
-        if (urgent.isOpen()
+    /** Whether {@link #suspect} would send an echo. */
+    boolean isUnproven() {
+        return urgent.isOpen()
                 && !isSuspected()
                 && urgent.isQuietFor(PROVEN_FOR_NANOS)
-                && bulk.isQuietFor(PROVEN_FOR_NANOS)) {
+                && bulk.isQuietFor(PROVEN_FOR_NANOS);
+    }
+
+    void suspect() {
+        if (isUnproven()) {
             echo = new CompletableFuture<>();
             suspectedNanos = links.nanos();
+            nextScoutNanos = suspectedNanos;
             through = null;
             call(Topic.ECHO, NOTHING, LONGEST_STALL, null, echo);
         }
@@ -160,8 +169,12 @@ final class Route {
         long leftNanos = links.nanos();
         var _ = callThrough(other, Topic.ECHO, NOTHING, LONGEST_STALL).thenRun(() -> {
             long now = links.nanos();
-            if (isSuspected() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
+            if (now - suspectedNanos <= SLOWER_BY * (now - leftNanos)) {
+                // The first moment from which as quick a scout would count.
+                nextScoutNanos = suspectedNanos + (SLOWER_BY - 1) * (now - leftNanos);
+            } else if (isSuspected()) {
                 confirmedNanos = now;
+                nextScoutNanos = now;
                 if (through != other) {
                     through = other;
                     urgent.copyUnanswered();

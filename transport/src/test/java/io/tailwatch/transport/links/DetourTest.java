@@ -81,6 +81,26 @@ class DetourTest {
     }
 
     @Test
+    void scoutsThatDoNotReturnAreSentMoreAndMoreSeldom() {
+        var scouts = new AtomicInteger();
+        networks.get(2).serve(Topic.DETOUR, (caller, _) -> {
+            scouts.addAndGet(caller == 0 ? 1 : 0);
+            return new CompletableFuture<>();
+        });
+        long start = System.nanoTime();
+        relays.cut(0, 1);
+        CompletableFuture<byte[]> reply = peers.call(1, Topic.RESULTS, new byte[0], TIMEOUT);
+
+        await("the call's end", () -> {
+            peers.suspect(1);
+            return reply.isDone() && scouts.get() > 0;
+        });
+        // An echo is awaited for a second, which is 40 steps.
+        long echoes = 1 + Duration.ofNanos(System.nanoTime() - start).toSeconds();
+        assertThat((long) scouts.get()).isLessThanOrEqualTo(10 * echoes);
+    }
+
+    @Test
     void aLinkThatStaysBrokenStillCountsAsDown() {
         relays.cut(0, 1);
         await("1 down", () -> {
