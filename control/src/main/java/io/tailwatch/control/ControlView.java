@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import io.tailwatch.runtime.Poller;
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.model.wire.ByteReader;
@@ -33,6 +35,7 @@ public final class ControlView {
     private final Thresholds terms;
     private final Thresholds versions;
     private final Thresholds fixedTicks;
+    private final Poller checks;
     /** The call under way, or the one whose snapshot a worker is decoding. */
     private @Nullable Asking asking;
 
@@ -57,10 +60,17 @@ public final class ControlView {
         terms = new Thresholds(here.loop());
         versions = new Thresholds(here.loop());
         fixedTicks = new Thresholds(here.loop());
+        checks = new Poller(
+                here.loop(),
+                here.platform()::nanos,
+                ControlTiming.RECHECK,
+                this::check,
+                () -> asking == null ? 0 : Poller.UNTIL_NEWS);
     }
 
     void start() {
-        here.loop().every(ControlTiming.RECHECK, this::check);
+        LeaderDirectory.onNews(here.liveness(), checks::alert);
+        checks.alert();
     }
 
     ControlState state() {
@@ -219,6 +229,7 @@ public final class ControlView {
                     asking = null;
                     LOG.debug("Could not follow server {}", voter, failure);
                 }
+                checks.review();
             });
         }
     }

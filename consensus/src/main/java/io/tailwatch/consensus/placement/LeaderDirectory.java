@@ -64,6 +64,12 @@ public final class LeaderDirectory {
         kept.current().forEach(group -> assumed.put(group, founding.get(group)));
     }
 
+    /** The listener is run when a server comes or goes, or a leader's claim changes. It must only hand work to a loop. */
+    public static void onNews(Liveness liveness, Runnable listener) {
+        liveness.onVerdict(listener);
+        liveness.onAnnouncement(SUBJECT, listener);
+    }
+
     public KeptGroups kept() {
         return kept;
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import org.apache.ratis.util.AwaitForSignal;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -53,6 +54,25 @@ final class RatisInternals {
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot find the pause monitor of " + server, e);
         }
+    }
+
+    /** Has the thread that applies entries wait for that signal. */
+    static void useCommitSignal(RaftServer.Division replica, CommitSignal signal) throws IOException {
+        try {
+            Object updater = updaterOf(replica);
+            Field field = accessible(updater, "awaitForSignal");
+            var before = (AwaitForSignal) field.get(updater);
+            field.set(updater, signal);
+            before.signal();
+            signal.signal();
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the updater of " + replica, e);
+        }
+    }
+
+    private static Object updaterOf(RaftServer.Division replica) throws ReflectiveOperationException {
+        Object state = field(replica, "state");
+        return method(state, "getStateMachineUpdater").invoke(state);
     }
 
     /** Ratis forgets a log that fails to load, but this thread of it would live on, and hold its direct buffer of 4 MB. */
@@ -316,8 +336,7 @@ final class RatisInternals {
      */
     static void stopApplying(RaftServer.Division replica) throws IOException {
         try {
-            Object state = field(replica, "state");
-            Object updater = method(state, "getStateMachineUpdater").invoke(state);
+            Object updater = updaterOf(replica);
             @SuppressWarnings("unchecked")
             var stopAt = (AtomicReference<Long>) field(updater, "stopIndex");
             stopAt.set(RaftLog.INVALID_LOG_INDEX);

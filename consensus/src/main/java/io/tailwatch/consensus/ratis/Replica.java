@@ -56,6 +56,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
     private final RaftServer.Division division;
     private final Thread cacheEvictor;
     private final Proposer proposer;
+    private final CommitSignal commits = new CommitSignal();
     private final Watchdog watchdog = new Watchdog();
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
@@ -100,6 +101,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
             server.start();
             RatisInternals.stopPauseMonitor(server);
             division = server.getDivision(groupId);
+            RatisInternals.useCommitSignal(division, commits);
             RatisInternals.useVoteFile(log(), new VoteFile(folder.vote(), log().loadMetadata(), machine::fail));
             long first = division.getRaftLog().getStartIndex();
             if (first > snapshot.at().getIndex() + 1) {
@@ -191,6 +193,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
     void applyThrough(TermIndex committed) {
         if (committed.getIndex() > log().getLastCommittedIndex() && log().contains(committed)) {
             log().updateCommitIndex(committed.getIndex(), committed.getTerm(), false);
+            commits.signal();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.tailwatch.log.assembly;
 
+import io.tailwatch.runtime.Poller;
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.PositionLog;
@@ -192,7 +194,7 @@ public final class ShardedLog implements PositionLog {
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);
-        parts.loop().every(TEND_READS, () -> {
+        pollReads(() -> {
             absence.review();
             service.review();
             reader.tend();
@@ -206,6 +208,25 @@ public final class ShardedLog implements PositionLog {
                                 .mapToLong(Scratch::heldBytes)
                                 .summaryStatistics()));
         parts.loop().execute(this::tendSeals);
+    }
+
+    private void pollReads(Runnable tend) {
+        var poller = new Poller(parts.loop(), parts::nanos, TEND_READS, tend, this::millisWithoutReads);
+        reader.onRead(poller::review);
+        parts.clock().onUnscheduledClose(poller::alert);
+        LeaderDirectory.onNews(parts.liveness(), poller::alert);
+        poller.alert();
+    }
+
+    /** Between a tick's searches and the next close, only the {@link ReadWarmer} has work. */
+    private long millisWithoutReads() {
+        TickClock clock = parts.clock();
+        long closed = clock.closed();
+        if (clock.manual() || searchedThrough < closed || reader.isWaiting() || service.isWaiting()) {
+            return 0;
+        }
+        long untilWarming = ReadWarmer.earliestMillis(clock.schedule()) - clock.millisSinceClose(closed);
+        return untilWarming > 0 ? untilWarming : clock.millisUntilCloseOf(closed + 1);
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */

@@ -27,6 +27,7 @@ public final class PathReader {
     private final Peers peers;
     private final Loop loop;
     private final List<Read> reads = new ArrayList<>();
+    private volatile Runnable onRead = () -> {};
 
     public PathReader(Shards shards, Absence absence, Peers peers, Loop loop) {
         this.absence = absence;
@@ -49,11 +50,24 @@ public final class PathReader {
         loop.execute(() -> {
             reads.add(read);
             read.advance(true);
+            onRead.run();
         });
         return read.result;
     }
 
-    /** On the loop every few milliseconds, to notice servers that went down, and leaders and generations that changed. */
+    /** The listener is run on the loop, when a read has begun. */
+    public void onRead(Runnable listener) {
+        onRead = listener;
+    }
+
+    /** Whether a read waits for more than its tick's close. On the loop. */
+    public boolean isWaiting() {
+        long closed = shards.clock().closed();
+        return reads.stream()
+                .anyMatch(read -> !read.result.isDone() && (read.question.tick() <= closed || read.asked.isEmpty()));
+    }
+
+    /** On the loop, often while it {@link #isWaiting}, to notice servers that went down, and leaders and generations that changed. */
     public void tend() {
         reads.removeIf(read -> read.result.isDone());
         reads.forEach(read -> read.advance(true));

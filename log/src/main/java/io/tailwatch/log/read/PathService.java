@@ -54,6 +54,9 @@ public final class PathService {
         /** A region that asks later is late by its own doing, and must not make every leader seem so. */
         final boolean awaitedSeal;
 
+        /** Until the first look after the tick's close. */
+        boolean mayBeOpen = true;
+
         long lastSeenOpenAt;
 
         Read(int group, PathQuestion question, ShardMachine machine, long now) {
@@ -158,7 +161,7 @@ public final class PathService {
         }
     }
 
-    /** Moves every read on as far as it can go. On the loop, at each seal and every few milliseconds. */
+    /** Moves every read on as far as it can go. On the loop, at each seal and close, and often while it {@link #isWaiting}. */
     public void review() {
         for (Read read = arrived.poll(); read != null; read = arrived.poll()) {
             held.add(read);
@@ -170,7 +173,8 @@ public final class PathService {
         long closed = clock.closed();
         var filled = new ArrayList<ReadQueue>();
         held.removeIf(read -> {
-            read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
+            read.lastSeenOpenAt = read.mayBeOpen ? now : read.lastSeenOpenAt;
+            read.mayBeOpen = read.question.tick() > closed;
             if (read.isSealed()) {
                 Priority priority = read.question.priority();
                 ReadQueue queue = queues.computeIfAbsent(
@@ -190,6 +194,11 @@ public final class PathService {
             return true;
         });
         filled.forEach(this::work);
+    }
+
+    /** Whether a read is held for a tick that has closed. On the loop. */
+    public boolean isWaiting() {
+        return held.stream().anyMatch(read -> !read.mayBeOpen);
     }
 
     /** An export goes on to later ticks, so it must not wait at each one. */

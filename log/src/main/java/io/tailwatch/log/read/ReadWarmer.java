@@ -76,7 +76,12 @@ public final class ReadWarmer {
         Schedule schedule = clock.schedule();
         return sealed >= clock.closed() - 1
                 && clock.millisSinceClose(sealed)
-                        >= (searched.getAsLong() >= sealed ? schedule.tickMillis() / 4 : schedule.searchMillis());
+                        >= (searched.getAsLong() >= sealed ? earliestMillis(schedule) : schedule.searchMillis());
+    }
+
+    /** After a close. */
+    public static long earliestMillis(Schedule schedule) {
+        return schedule.tickMillis() / 4;
     }
 
     /** A follower asks a tick after the last key tick, or the leader would key at its bidding, amid its own searches. */

@@ -68,6 +68,10 @@ final class Barrier {
         review();
     }
 
+    boolean holdsAny() {
+        return !waiting.isEmpty();
+    }
+
     /** Lets the regions go that nobody is missing for. */
     void review() {
         waiting.values().stream().filter(this::isWhole).forEach(arrival -> arrival.reply.complete(GO));

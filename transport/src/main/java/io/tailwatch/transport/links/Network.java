@@ -18,7 +18,9 @@ import io.tailwatch.transport.detector.DetectorTimes;
 import io.tailwatch.transport.detector.FailureDetector;
 import io.tailwatch.transport.tls.KeyFiles;
 import io.tailwatch.transport.tls.Keys;
-import io.vertx.core.Context;
+import io.vertx.core.internal.ContextInternal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -63,7 +65,7 @@ public final class Network implements Peers, AutoCloseable {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("members").factory());
 
-    private final Context thread;
+    private final ContextInternal thread;
     private final int self;
     private final FailureDetector detector;
     private final NetServer server;
@@ -71,7 +73,7 @@ public final class Network implements Peers, AutoCloseable {
     private final Links links;
     private final Handlers handlers;
     private final Callers callers;
-    private long stepTimer = -1;
+    private java.util.concurrent.Future<?> steps = CompletableFuture.completedFuture(null);
     private long fullSeconds;
     private long cpuReadAt = System.nanoTime();
     private long cpuNanos = SYSTEM.getProcessCpuTime();
@@ -123,7 +125,7 @@ public final class Network implements Peers, AutoCloseable {
             Founding founding,
             List<Member> described,
             LongSupplier nanos) {
-        Context loop = ((VertxInternal) vertx).createEventLoopContext();
+        ContextInternal loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
         self = member.id();
         var hello = Hello.of(config, graphFingerprint, self);
@@ -245,7 +247,7 @@ public final class Network implements Peers, AutoCloseable {
         }
         closed = true;
         await(() -> {
-            thread.owner().cancelTimer(stepTimer);
+            steps.cancel(false);
             detector.stop();
             links.follow(List.of());
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
@@ -260,8 +262,18 @@ public final class Network implements Peers, AutoCloseable {
                 // A handshake that fails here fails when this server dials too, and is logged then.
                 .exceptionHandler(_ -> {})
                 .listen()
-                .onSuccess(_ -> stepTimer =
-                        thread.owner().setPeriodic(1, DetectorTimes.STEP / DetectorTimes.MILLI, _ -> step()));
+                .onSuccess(_ -> startSteps());
+    }
+
+    /** All servers step at the same moments of their wall clocks, so that one wake-up serves a step and the others' beats. */
+    private void startSteps() {
+        long sinceEpoch = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+        steps = thread.nettyEventLoop()
+                .scheduleAtFixedRate(
+                        () -> thread.dispatch(null, _ -> step()),
+                        Math.floorMod(-sinceEpoch, DetectorTimes.STEP),
+                        DetectorTimes.STEP,
+                        TimeUnit.NANOSECONDS);
     }
 
     private void step() {

@@ -201,8 +201,9 @@ public final class StreamRoutes {
                 subscription.fromTick().orElse(next.orElse(0)),
                 subscription.subject().firstTick());
         new Ownership(parts).requireStream(firstTick);
-        // One that has just started knows no queries until the control group has a leader.
-        boolean isStarting = parts.book().fixedThrough() < 0 && !parts.ready().getAsBoolean();
+        // One that has just started knows no queries, or only those that a voter has replayed so far.
+        long needed = isCold() ? Math.max(0, next.orElse(0) - SHORT_BACKLOG_TICKS) : 0;
+        boolean isStarting = parts.book().fixedThrough() < needed && !parts.ready().getAsBoolean();
         if (isStarting || parts.streams().standsStillAt(firstTick, subscription.subject())) {
             throw new Refusal(503, "this server has no results to stream; try another server");
         }
@@ -243,12 +244,16 @@ public final class StreamRoutes {
     /** A start takes all of a server's cores, and a subscriber's present would wait behind its past. */
     private boolean leavesBacklogsToOthers() {
         Liveness liveness = parts.liveness();
-        return !parts.config().schedule().manual()
-                && WarmUpStatus.of(liveness, parts.self().id()) == WarmUpStatus.COLD
+        return isCold()
                 && !parts.ready().getAsBoolean()
                 && liveness.members().stream()
                         .anyMatch(other -> WarmUpStatus.of(liveness, other.id()) == WarmUpStatus.WARM
                                 && Drain.accepts(liveness, other.id(), Drain.Work.CLIENTS));
+    }
+
+    private boolean isCold() {
+        return !parts.config().schedule().manual()
+                && WarmUpStatus.of(parts.liveness(), parts.self().id()) == WarmUpStatus.COLD;
     }
 
     private static void closeAfterReply(RoutingContext context) {

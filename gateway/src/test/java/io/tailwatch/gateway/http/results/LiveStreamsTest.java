@@ -164,6 +164,17 @@ class LiveStreamsTest {
     }
 
     @Test
+    void aServerThatIsStartingTakesNoStreamWhileItsQueriesAreBeingReplayed() throws IOException {
+        cluster.ready = false;
+        WarmUpStatus.COLD.announce(cluster);
+        cluster.now = WALL.closeMillis(1150);
+        api.get("/v1/queries/7/results?from=1150").assertRefused(503, "no results to stream");
+
+        cluster.publish(1150);
+        assertThat(api.stream("/v1/queries/7/results?from=1150").next().tick()).isEqualTo(1150);
+    }
+
+    @Test
     void losingTheMajorityEndsStreams() throws IOException {
         cluster.now = WALL.closeMillis(1001);
         EventStream stream = api.stream("/v1/queries/7/results?from=1001");
