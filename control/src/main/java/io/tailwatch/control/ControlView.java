@@ -1,11 +1,11 @@
 package io.tailwatch.control;
 
-import io.tailwatch.runtime.Poller;
-import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Poller;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;

@@ -42,7 +42,10 @@ class PollerTest {
         stepsUntil(2_100);
         poller.alert();
         poller.alert();
-        assertThat(stepsUntil(4_400)).startsWith(2_100L, 2_120L).endsWith(4_100L, 4_350L).hasSize(102);
+        assertThat(stepsUntil(4_400))
+                .startsWith(2_100L, 2_120L)
+                .endsWith(4_100L, 4_350L)
+                .hasSize(102);
     }
 
     @Test

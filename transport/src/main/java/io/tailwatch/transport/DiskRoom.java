@@ -11,12 +11,12 @@ public enum DiskRoom {
     private static final String SUBJECT = "room";
     private static final DiskRoom[] ALL = values();
 
-    public static DiskRoom of(Liveness liveness, int server) {
-        return liveness.announced(server, SUBJECT).map(said -> ALL[said[0]]).orElse(ENOUGH);
+    public static DiskRoom of(Gossip gossip, int server) {
+        return gossip.announced(server, SUBJECT).map(said -> ALL[said[0]]).orElse(ENOUGH);
     }
 
     @SuppressWarnings("EnumOrdinal")
-    public void announce(Liveness liveness) {
-        liveness.announce(SUBJECT, new byte[] {(byte) ordinal()});
+    public void announce(Gossip gossip) {
+        gossip.announce(SUBJECT, new byte[] {(byte) ordinal()});
     }
 }

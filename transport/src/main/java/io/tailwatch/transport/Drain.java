@@ -70,7 +70,7 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         }
     }
 
-    /** For {@link Liveness#onAnnouncement}. */
+    /** For {@link Gossip#onAnnouncement}. */
     public static final String SUBJECT = "drain";
 
     public static final Drain NONE = new Drain(Cause.NONE, Set.of());
@@ -79,8 +79,8 @@ public record Drain(Cause cause, Set<Work> givenUp) {
     private static final Work[] WORK = Work.values();
 
     /** The latest that a server, or this one, has said. */
-    public static Drain of(Liveness liveness, int server) {
-        return liveness.announced(server, SUBJECT).map(Drain::read).orElse(NONE);
+    public static Drain of(Gossip gossip, int server) {
+        return gossip.announced(server, SUBJECT).map(Drain::read).orElse(NONE);
     }
 
     /** Whether that server is up, and willing to do the work. */
@@ -106,10 +106,10 @@ public record Drain(Cause cause, Set<Work> givenUp) {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    public void announce(Liveness liveness) {
+    public void announce(Gossip gossip) {
         var out = new ByteWriter(8).unsigned(cause.ordinal());
         givenUp.stream().sorted().forEach(work -> out.unsigned(work.ordinal()));
-        liveness.announce(SUBJECT, out.toArray());
+        gossip.announce(SUBJECT, out.toArray());
     }
 
     private static Drain read(byte[] bytes) {

@@ -1,9 +1,8 @@
 package io.tailwatch.log.assembly;
 
-import io.tailwatch.runtime.Poller;
-import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.log.batch.Outcomes;
@@ -46,6 +45,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Poller;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;

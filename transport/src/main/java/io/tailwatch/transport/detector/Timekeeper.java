@@ -5,6 +5,7 @@ import static io.tailwatch.transport.detector.DetectorTimes.LEASE;
 import static io.tailwatch.transport.detector.DetectorTimes.MILLI;
 
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.MajorityTime;
 import io.tailwatch.transport.MemberList;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ final class Timekeeper {
         return alone ? now + clock.ownOffset() : last.time;
     }
 
-    /** See {@link Liveness#latestMillis}. */
+    /** See {@link MajorityTime#latestMillis}. */
     long latestMillis() {
         long slip = clock.ownOffset() - sureWallOffset;
         return Math.max(nowMillis(), clock.nowMillis() + (slip > CLOCK_SLIP ? slip / MILLI : 0));
@@ -127,7 +128,7 @@ final class Timekeeper {
         return last != null && last.isAfter(nanos.getAsLong());
     }
 
-    /** See {@link Liveness#checkTime}. */
+    /** See {@link MajorityTime#checkTime}. */
     BooleanSupplier check() {
         long now = nanos.getAsLong();
         return () -> (alone || checkedFrom - now > 0) && !isInDoubt() && !clock.isDisputed();

@@ -2,8 +2,9 @@ package io.tailwatch.transport.links;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Gossip;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberView;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -28,7 +29,8 @@ final class Incarnations {
     private static final int TOLD_OF_OTHERS = 3;
 
     private final int self;
-    private final Liveness liveness;
+    private final MemberView members;
+    private final Gossip gossip;
     private final Consumer<byte[]> save;
     private final Map<Integer, Long> present = new TreeMap<>();
 
@@ -39,16 +41,17 @@ final class Incarnations {
     private boolean hasTold;
 
     /** @param saved what was last given to {@code save}, or nothing */
-    Incarnations(int self, Liveness liveness, byte[] saved, Consumer<byte[]> save) {
+    Incarnations(int self, MemberView members, Gossip gossip, byte[] saved, Consumer<byte[]> save) {
         this.self = self;
-        this.liveness = liveness;
+        this.members = members;
+        this.gossip = gossip;
         this.save = save;
         var in = new ByteReader(saved);
         for (int left = in.hasMore() ? in.unsignedInt() : 0; left > 0; left--) {
             present.put(in.unsignedInt(), in.unsigned());
         }
         hasTold = !readReplaced(in);
-        liveness.onAnnouncement(SUBJECT, () -> hasNews = true);
+        gossip.onAnnouncement(SUBJECT, () -> hasNews = true);
     }
 
     static long draw() {
@@ -77,9 +80,9 @@ final class Incarnations {
     }
 
     private void readNews() {
-        for (Member member : liveness.members()) {
+        for (Member member : members.members()) {
             hasTold &= !readReplaced(
-                    new ByteReader(liveness.announced(member.id(), SUBJECT).orElse(new byte[0])));
+                    new ByteReader(gossip.announced(member.id(), SUBJECT).orElse(new byte[0])));
         }
         if (!hasTold) {
             tell();
@@ -92,7 +95,7 @@ final class Incarnations {
         var out = new ByteWriter(64);
         replaced.forEach(
                 (server, all) -> writeReplaced(out, server, all, server == self ? TOLD_OF_ITSELF : TOLD_OF_OTHERS));
-        liveness.gossip(SUBJECT, out.toArray());
+        gossip.gossip(SUBJECT, out.toArray());
     }
 
     private void save() {

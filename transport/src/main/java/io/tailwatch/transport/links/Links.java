@@ -56,7 +56,8 @@ final class Links implements NoteLinks {
         this.relocations = relocations;
         hadHistory = founding.id() != null;
         detector = newDetector.apply(this);
-        incarnations = new Incarnations(hello.server(), detector, incarnationFile.load(), incarnationFile::save);
+        incarnations =
+                new Incarnations(hello.server(), detector, detector, incarnationFile.load(), incarnationFile::save);
     }
 
     @Override

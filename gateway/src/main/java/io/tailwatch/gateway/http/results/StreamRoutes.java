@@ -203,7 +203,8 @@ public final class StreamRoutes {
         new Ownership(parts).requireStream(firstTick);
         // One that has just started knows no queries, or only those that a voter has replayed so far.
         long needed = isCold() ? Math.max(0, next.orElse(0) - SHORT_BACKLOG_TICKS) : 0;
-        boolean isStarting = parts.book().fixedThrough() < needed && !parts.ready().getAsBoolean();
+        boolean isStarting =
+                parts.book().fixedThrough() < needed && !parts.ready().getAsBoolean();
         if (isStarting || parts.streams().standsStillAt(firstTick, subscription.subject())) {
             throw new Refusal(503, "this server has no results to stream; try another server");
         }
