@@ -128,16 +128,20 @@ final class Links implements NoteLinks {
         long now = nanos();
         checksLeft = CHECKS_A_STEP;
         byServer.values().forEach(route -> route.step(now));
-        for (int server : overdue) {
-            Route route = byServer.get(server);
-            if (route != null && detector.isUp(server) && route.isUnproven()) {
-                if (!takeCheck()) {
-                    return;
-                }
-                route.suspect();
-            }
-            overdue.remove(server);
+        overdue.removeIf(this::check);
+    }
+
+    /** False if it must wait for a later step. */
+    private boolean check(int server) {
+        Route route = byServer.get(server);
+        if (route == null || !detector.isUp(server) || !route.isUnproven()) {
+            return true;
         }
+        boolean allowed = takeCheck();
+        if (allowed) {
+            route.suspect();
+        }
+        return allowed;
     }
 
     boolean takeCheck() {
