@@ -1,5 +1,10 @@
 package io.tailwatch.cli;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.tailwatch.tools.Ports;
 import java.time.Duration;
 import java.util.stream.Collectors;
@@ -26,7 +31,7 @@ public final class Training {
     private static void play() {
         int port = Ports.freeRun(2 * SERVERS, 0, 0);
         run("graph generate --intersections 5000 --seed 1 --out graph");
-        run("init --out cluster --shards 2 --tick-ms 200 --close-delay-ms 100 --hosts "
+        runApart("init --out cluster --shards 2 --tick-ms 200 --close-delay-ms 100 --hosts "
                 + IntStream.range(0, SERVERS)
                         .mapToObj(id -> "127.0.0.1:" + (port + 2 * id))
                         .collect(Collectors.joining(",")));
@@ -37,6 +42,18 @@ public final class Training {
         }
         run("bench --graph graph --cluster cluster --scenario everyday --vehicles 20000 --queries 500 --batch 200"
                 + " --warmup 0 --ticks 30 --samples 1");
+    }
+
+    /** Every server would link the classes that make certificates, and check their signed jars to do so. */
+    private static void runApart(String command) {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> words = new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        words.addAll(List.of(command.split(" ")));
+        try {
+            new ProcessBuilder(words).inheritIO().start().onExit().join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void run(String command) {

@@ -7,6 +7,7 @@ import io.tailwatch.consensus.disk.DataLock;
 import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.DivergenceRecord;
 import io.tailwatch.consensus.ratis.RatisGroups;
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Restorer;
 import io.tailwatch.control.steering.WarmUpStatus;
 import io.tailwatch.gateway.http.Gateway;
@@ -50,6 +51,9 @@ public final class Server implements AutoCloseable {
 
     /** A new server is ready after this much of its warm-up, which has by then compiled what matters most. */
     private static final int WARM_UP_SECONDS = 5;
+
+    /** One that restarts with its region has been through an outage. Its clients' return needs the cores, and warms it better. */
+    private static final int CLIENTS_RETURN_SECONDS = 10;
 
     private static final int LEAVE_SECONDS = 19;
     private static final int CLOSE_SECONDS = 4;
@@ -152,8 +156,13 @@ public final class Server implements AutoCloseable {
                         secrets.otherClusters(config.origin(), liveness::nowMillis, data)),
                 registry);
         core = parts;
-        var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
-        var _ = parts.whenFirstReady().thenApply(coresAreFree::complete);
+        CompletableFuture<Void> hasPaths = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
+        var _ = parts.whenFirstReady().thenRun(() -> {
+            ClusterState state = parts.control().view().clusterState();
+            boolean hasRegion = state.usesRegionOf(self.id(), state.fixedThrough());
+            var _ = hasPaths.copy().completeOnTimeout(null, hasRegion ? CLIENTS_RETURN_SECONDS : 0, TimeUnit.SECONDS)
+                    .thenApply(coresAreFree::complete);
+        });
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
         parts.restorer().start(options.configFile().resolveSibling(Restorer.FILE));

@@ -1,5 +1,8 @@
 package io.tailwatch.transport.tls;
 
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import java.nio.charset.StandardCharsets;
+import java.io.StringWriter;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.runtime.disk.PrivateFiles;
@@ -200,7 +203,13 @@ public final class CertificateAuthority {
     }
 
     private static void writePem(Path file, List<?> contents) throws IOException {
-        PrivateFiles.replace(file, Pem.encode(contents));
+        var text = new StringWriter();
+        try (var pem = new JcaPEMWriter(text)) {
+            for (Object content : contents) {
+                pem.writeObject(content);
+            }
+        }
+        PrivateFiles.replace(file, text.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     private static PrivateKey readKey(Path file) throws IOException {

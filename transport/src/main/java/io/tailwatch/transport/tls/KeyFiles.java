@@ -54,11 +54,7 @@ public final class KeyFiles {
     /** One consistent reading of the files. */
     public record Loaded(List<X509Certificate> authorities, TlsCredential own, Optional<TlsCredential> https) {
         public PemTrustOptions trust() {
-            try {
-                return new PemTrustOptions().addCertValue(Buffer.buffer(Pem.encode(authorities)));
-            } catch (IOException inMemory) {
-                throw new UncheckedIOException(inMemory);
-            }
+            return new PemTrustOptions().addCertValue(Buffer.buffer(Pem.encode(authorities)));
         }
 
         private List<List<X509Certificate>> chains() {

@@ -3,7 +3,7 @@ package io.tailwatch.transport.tls;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringWriter;
+import java.util.Base64;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,10 +12,11 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 
 /** Certificates and keys as PEM text. */
 public final class Pem {
+    private static final int LINE_LENGTH = 64;
+
     private Pem() {}
 
     /** At least one, in the file's order. */
@@ -33,12 +34,18 @@ public final class Pem {
         }
     }
 
-    static byte[] encode(List<?> contents) throws IOException {
-        var text = new StringWriter();
-        try (var pem = new JcaPEMWriter(text)) {
-            for (Object content : contents) {
-                pem.writeObject(content);
+    /** Without Bouncy Castle, whose signed jars take a starting server half a second to check. */
+    static byte[] encode(List<X509Certificate> certificates) {
+        Base64.Encoder lines = Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'});
+        var text = new StringBuilder();
+        try {
+            for (X509Certificate certificate : certificates) {
+                text.append("-----BEGIN CERTIFICATE-----\n")
+                        .append(lines.encodeToString(certificate.getEncoded()))
+                        .append("\n-----END CERTIFICATE-----\n");
             }
+        } catch (CertificateException wasParsed) {
+            throw new IllegalStateException(wasParsed);
         }
         return text.toString().getBytes(StandardCharsets.US_ASCII);
     }

@@ -16,7 +16,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
-import org.bouncycastle.util.IPAddress;
+import io.netty.util.NetUtil;
 
 /** A chain of certificates and the private key of its first, as read from two PEM files. */
 public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyCertOptions options) {
@@ -73,7 +73,7 @@ public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyC
             for (List<?> name :
                     Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
                 String value = String.valueOf(name.get(1));
-                boolean matches = IPAddress.isValid(host)
+                boolean matches = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
                         ? name.getFirst().equals(IP_ADDRESS)
                                 && InetAddress.ofLiteral(value).equals(InetAddress.ofLiteral(host))
                         : name.getFirst().equals(DNS_NAME)
