@@ -1,12 +1,12 @@
 package io.tailwatch.cli;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.tailwatch.tools.Ports;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,7 +47,8 @@ public final class Training {
     /** Every server would link the classes that make certificates, and check their signed jars to do so. */
     private static void runApart(String command) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        List<String> words = new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        List<String> words =
+                new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName()));
         words.addAll(List.of(command.split(" ")));
         try {
             new ProcessBuilder(words).inheritIO().start().onExit().join();

@@ -160,7 +160,8 @@ public final class Server implements AutoCloseable {
         var _ = parts.whenFirstReady().thenRun(() -> {
             ClusterState state = parts.control().view().clusterState();
             boolean hasRegion = state.usesRegionOf(self.id(), state.fixedThrough());
-            var _ = hasPaths.copy().completeOnTimeout(null, hasRegion ? CLIENTS_RETURN_SECONDS : 0, TimeUnit.SECONDS)
+            var _ = hasPaths.copy()
+                    .completeOnTimeout(null, hasRegion ? CLIENTS_RETURN_SECONDS : 0, TimeUnit.SECONDS)
                     .thenApply(coresAreFree::complete);
         });
         // Before HTTP, so that the replicas load meanwhile.

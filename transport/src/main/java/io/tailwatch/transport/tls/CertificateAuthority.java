@@ -1,14 +1,13 @@
 package io.tailwatch.transport.tls;
 
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import java.nio.charset.StandardCharsets;
-import java.io.StringWriter;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -42,6 +41,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;

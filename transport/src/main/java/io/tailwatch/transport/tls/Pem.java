@@ -3,7 +3,6 @@ package io.tailwatch.transport.tls;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Base64;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Base64;
 import java.util.List;
 
 /** Certificates and keys as PEM text. */

@@ -1,5 +1,6 @@
 package io.tailwatch.transport.tls;
 
+import io.netty.util.NetUtil;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Hosts;
 import io.vertx.core.buffer.Buffer;
@@ -16,7 +17,6 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
-import io.netty.util.NetUtil;
 
 /** A chain of certificates and the private key of its first, as read from two PEM files. */
 public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyCertOptions options) {
