@@ -12,6 +12,9 @@ import java.util.Set;
 /** What server 0's heartbeats tell it, as a test sets it. */
 public final class SetLiveness implements Liveness {
     public final Set<Integer> down = new HashSet<>();
+    /** Those of them that are not yet lost. */
+    public final Set<Integer> suspected = new HashSet<>();
+
     public boolean majority = true;
     /** The server whose announcements are heard. */
     public int speaker;
@@ -41,6 +44,11 @@ public final class SetLiveness implements Liveness {
     @Override
     public boolean isUp(int server) {
         return !down.contains(server);
+    }
+
+    @Override
+    public Verdict verdict(int server) {
+        return suspected.contains(server) ? Verdict.SUSPECTED : Liveness.super.verdict(server);
     }
 
     @Override

@@ -156,9 +156,17 @@ public final class LeaderDirectory {
             }
         }
         // A server can do without a shard that is down, but not without the control group.
-        Predicate<Integer> counts = group -> hasQuorum(group) || (group == Groups.CONTROL && !isVouchedFor.test(group));
+        Predicate<Integer> counts =
+                group -> hasQuorum(group, this::mayVote) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
                 .noneMatch(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group));
+    }
+
+    /** A server that has just started suspects all that it has yet to meet. */
+    private boolean mayVote(int server) {
+        return liveness.verdict(server) != Liveness.Verdict.LOST
+                || liveness.serves(server)
+                || liveness.standsAside(server);
     }
 
     /** See {@link HostedGroups#absentFrom}. */

@@ -106,6 +106,19 @@ class LeaderDirectoryTest {
         assertThat(own.isReady(2, placement, group -> group == Groups.CONTROL)).isTrue();
     }
 
+    @Test
+    void votersThatAStartingServerHasYetToMeetDoNotExcuseItsReplicas() {
+        var liveness = new SetLiveness(config.members());
+        liveness.down.addAll(List.of(0, 1));
+        liveness.suspected.addAll(List.of(0, 1));
+        var own = new LeaderDirectory(config, liveness);
+        var placement = new TargetPlacement(config, liveness, Duration.ofHours(1));
+        assertThat(own.isReady(2, placement, _ -> true)).isFalse();
+
+        liveness.suspected.clear();
+        assertThat(own.isReady(2, placement, _ -> true)).isTrue();
+    }
+
     private boolean isReadyAmong(
             ClusterConfig cluster, LeaderDirectory own, int self, List<Integer> voters, List<Integer> caughtUp) {
         directoryOf(0)
