@@ -69,11 +69,12 @@ public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyC
 
     static boolean covers(X509Certificate certificate, String called) {
         String host = Hosts.withoutLastDot(called);
+        boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         try {
             for (List<?> name :
                     Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
                 String value = String.valueOf(name.get(1));
-                boolean matches = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
+                boolean matches = isAddress
                         ? name.getFirst().equals(IP_ADDRESS)
                                 && InetAddress.ofLiteral(value).equals(InetAddress.ofLiteral(host))
                         : name.getFirst().equals(DNS_NAME)
