@@ -43,6 +43,8 @@ public final class Predictor {
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
+    private final Indexes indexes;
+    private final HotspotTerms terms;
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> jumps;
@@ -57,6 +59,7 @@ public final class Predictor {
 
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> jumps, Allowance allowance) {
+        this.indexes = indexes;
         this.allowance = allowance;
         this.jumps = jumps;
         Horizon horizon = indexes.horizon;
@@ -65,7 +68,8 @@ public final class Predictor {
         Distances distances = indexes.roads.newDistances();
         reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        forecaster = new Forecaster(indexes, sketcher, new HotspotTerms(indexes, distances), allowance);
+        terms = new HotspotTerms(indexes, distances);
+        forecaster = new Forecaster(indexes, sketcher, terms, allowance);
         promoter = new Promoter(indexes, sketcher, reader);
     }
 
@@ -134,9 +138,14 @@ public final class Predictor {
         return found;
     }
 
+    /** For one search of the forest, by a forecast that has been given up. */
+    public HotspotBounds boundsFor(Forecast forecast) {
+        return new HotspotBounds(indexes, terms, forecast);
+    }
+
     /** Between ticks, tries a forecast that is not ordinary under the newest index, so that the next tick need not. */
     public boolean tryAgain(Forecast forecast) {
-        forecast.dropPredictions();
+        forecast.dropCandidates();
         return predict(forecast, forecast.above(forecast.expected, RISE)) != null;
     }
 
