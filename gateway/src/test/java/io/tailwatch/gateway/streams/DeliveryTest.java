@@ -530,7 +530,8 @@ class DeliveryTest {
         AtomicInteger done = new AtomicInteger();
         for (int job = 0; job < 100; job++) {
             worker.execute(() -> {
-                gateway.pausedNanos += Duration.ofMillis(done.getAndIncrement() == 0 ? 105 : 10).toNanos();
+                gateway.pausedNanos += Duration.ofMillis(done.getAndIncrement() == 0 ? 105 : 10)
+                        .toNanos();
                 gateway.cpuNanos += Duration.ofMillis(10).toNanos();
             });
         }
