@@ -282,7 +282,9 @@ public final class PositionFields {
 
     /** A number may have been rounded on its way. */
     private boolean vehicleAgreesWith(long exact) {
-        return !has(Field.VEHICLE) || (name == null ? LargeIds.standsFor(shownVehicle(), exact) : vehicle == exact);
+        return !has(Field.VEHICLE)
+                || (vehicleAsGiven.isEmpty() && vehicle == exact)
+                || (name == null && LargeIds.standsFor(shownVehicle(), exact));
     }
 
     private String shownVehicle() {
