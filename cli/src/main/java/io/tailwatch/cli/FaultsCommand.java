@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.FaultTest;
 import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.inject.Fault;
@@ -59,6 +60,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Servers to start (default: 5).")
     private int servers = 5;
 
+    @Option(names = "--replicas", paramLabel = "3|5", description = "Of each shard at the start (default: 3).")
+    private int replicas = ClusterConfig.USUAL_REPLICAS;
+
     @Option(names = "--graph", paramLabel = "DIR", description = "The graph folder (default: a small generated city).")
     private @Nullable Path graph;
 
@@ -96,6 +100,7 @@ final class FaultsCommand implements Callable<Integer> {
         ClusterSettings.requireRange("--seconds", seconds, 1, 86_400);
         ClusterSettings.requireRange("--servers", servers, 3, 15);
         ClusterSettings.requireRange("--random", randomFaults, 0, 1000);
+        ClusterConfig.requireReplicas(replicas);
         FaultTest test = new FaultTest(
                 Objects.requireNonNullElse(graph, out.resolve("graph")), out, new Load.Size(vehicles, queries), seed);
         if (connect.namesACluster() && !recheck) {
@@ -105,7 +110,7 @@ final class FaultsCommand implements Callable<Integer> {
             test.watch(connect.clientOptions(Right.POSITIONS, Right.QUERY), Duration.ofSeconds(seconds));
         } else if (!recheck) {
             List<Fault> plan = plan();
-            Fault.requireFit(plan, servers);
+            Fault.requireFit(plan, servers, replicas);
             if (plan.stream().anyMatch(fault -> fault.kind().needsSandbox()) && !Sandbox.isInside()) {
                 return Sandbox.runInside(
                         Main.class, spec.commandLine().getParseResult().originalArgs());
@@ -114,7 +119,7 @@ final class FaultsCommand implements Callable<Integer> {
             if (graph == null) {
                 GraphFolder.write(CityGenerator.generate(INTERSECTIONS, seed), test.graphFolder());
             }
-            test.inject(ClusterSettings.of(servers), plan);
+            test.inject(ClusterSettings.of(servers).withReplicas(replicas), plan);
         }
         CheckFindings findings = test.check(minorities);
         System.out.print(findings.report());
@@ -123,10 +128,10 @@ final class FaultsCommand implements Callable<Integer> {
 
     private List<Fault> plan() {
         if (randomFaults > 0) {
-            return Fault.random(randomFaults, servers, seed);
+            return Fault.random(randomFaults, servers, replicas, seed);
         }
         return faults.equals(List.of("all"))
-                ? Fault.all()
+                ? Fault.all(replicas)
                 : faults.stream().map(FaultsCommand::parse).toList();
     }
 

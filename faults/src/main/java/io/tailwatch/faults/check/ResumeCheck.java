@@ -1,5 +1,9 @@
 package io.tailwatch.faults.check;
 
+import io.tailwatch.faults.history.RecordedReplies;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.check.HistoryEvidence.Connection;
 import io.tailwatch.faults.check.HistoryEvidence.Delivery;
 import io.tailwatch.faults.history.Event;
@@ -74,6 +78,7 @@ final class ResumeCheck {
     private final Map<Answer, Long> firstComputedMs = new HashMap<>();
     private final Map<Long, Long> firstGivenMs = new HashMap<>();
     private final Map<Integer, NavigableSet<Long>> readyMsByServer = new HashMap<>();
+    private final NavigableMap<Long, Integer> replicasByMs = new TreeMap<>();
 
     ResumeCheck(HistoryEvidence evidence, CheckFindings findings) {
         this.evidence = evidence;
@@ -87,6 +92,10 @@ final class ResumeCheck {
         }
         evidence.all(Event.Ready.class)
                 .forEach(ready -> readyMsOf(ready.server()).add(ready.atMs()));
+        evidence.all(Event.Observed.class).stream()
+                .map(Event.Observed::exchange)
+                .filter(Event.Exchange::isOk)
+                .forEach(status -> replicasByMs.put(status.repliedMs(), RecordedReplies.json(status).path("replicas").asInt()));
         fromControl = absences.stream().map(this::untilReady).toList();
         ofVoters = fromControl.stream().filter(this::mayBeOfAVoter).toList();
     }
@@ -180,7 +189,7 @@ final class ResumeCheck {
             long computedMs = firstComputedMs.getOrDefault(answer(result), Long.MAX_VALUE);
             if (!schedule.manual() && computedMs > openedMs) {
                 findings.count("results incomplete on a reconnect, that nobody had had", 1);
-            } else if (!schedule.manual() && twoAway(computedMs, delivery.atMs())) {
+            } else if (!schedule.manual() && tooManyAway(computedMs, delivery.atMs())) {
                 findings.count("results incomplete on a reconnect, after faults that may have cost both copies", 1);
             } else {
                 findings.breach(
@@ -195,12 +204,21 @@ final class ResumeCheck {
         }
     }
 
-    private boolean twoAway(long fromMs, long toMs) {
+    private boolean tooManyAway(long fromMs, long toMs) {
         List<Absence> near = absences.stream()
                 .filter(absence -> absence.fromMs <= toMs && fromMs <= absence.toMs)
                 .toList();
-        return !evidence.setup().faultsKnown()
-                || near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
+        boolean two = near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
+        boolean three = near.stream().map(Absence::server).distinct().count() > 2;
+        return !evidence.setup().faultsKnown() || (two && (three || !hadFiveReplicas(fromMs, toMs)));
+    }
+
+    /** By every status from just before that time until just after it. */
+    private boolean hadFiveReplicas(long fromMs, long toMs) {
+        Long before = replicasByMs.floorKey(fromMs - NOTICE_MS);
+        return before != null
+                && replicasByMs.subMap(before, toMs + NOTICE_MS).values().stream()
+                        .allMatch(count -> count == ClusterConfig.MOST_REPLICAS);
     }
 
     /** An event that never came was at least as late as its stream's end. Its tick is past once any stream has had it. */

@@ -1,5 +1,6 @@
 package io.tailwatch.faults.inject;
 
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.model.BadInputException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +61,12 @@ public record Fault(Kind kind, Target target) {
         EVEN_SPLIT,
         CUT_VOTERS,
         ADD_SERVER,
-        RETIRE_SERVER;
+        RETIRE_SERVER,
+        TWO_LOST_APART,
+        PAUSE_THEN_LOST,
+        POWER_CUT_ONE_LOST,
+        FIVE_REPLICAS,
+        THREE_REPLICAS;
 
         public boolean needsSandbox() {
             return switch (this) {
@@ -91,8 +97,8 @@ public record Fault(Kind kind, Target target) {
         }
 
         /** Whether it keeps a shard without a leader for long enough to excuse a new generation. */
-        boolean mayRenew() {
-            return Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION)
+        boolean mayRenew(int replicas) {
+            return replicas == ClusterConfig.USUAL_REPLICAS && Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION)
                     .contains(this);
         }
 
@@ -100,7 +106,7 @@ public record Fault(Kind kind, Target target) {
         @Nullable
         Integer mostStaleTicks() {
             return switch (this) {
-                case STOP, ROLLING_RESTART -> 0;
+                case STOP, ROLLING_RESTART, FIVE_REPLICAS, THREE_REPLICAS -> 0;
                 case SLOW_DISK, HUNG_DISK, FLAPPING_DISK, SLOW_CORES -> 1;
                 case SLOW_LINK, ZONE_CUT, ZONE_DOWN -> 2;
                 // One zone stands aside after about 3 s, and is then lost like any other.
@@ -109,8 +115,13 @@ public record Fault(Kind kind, Target target) {
             };
         }
 
-        boolean suits(int servers) {
+        boolean suits(int servers, int replicas) {
+            boolean hasFive = replicas == ClusterConfig.MOST_REPLICAS;
             return switch (this) {
+                case TWO_LOST_APART, PAUSE_THEN_LOST, POWER_CUT_ONE_LOST -> hasFive;
+                // These take away two replicas as a majority.
+                case FORGETFUL_MAJORITY, ROLLED_BACK_MAJORITY -> !hasFive;
+                case OLD_GENERATION -> !hasFive && servers >= 5;
                 case CUT_REPLICAS,
                         TWO_SLOW_DISKS,
                         ZONE_CUT,
@@ -118,10 +129,10 @@ public record Fault(Kind kind, Target target) {
                         ZONES_APART,
                         TWO_LOST,
                         LOST_THEN_RESTART,
-                        OLD_GENERATION -> servers >= 5;
+                        FIVE_REPLICAS -> servers >= 5;
                 case EVEN_SPLIT -> servers % 2 == 0;
                 case CUT_VOTERS -> servers >= 7;
-                case RETIRE_SERVER -> servers >= 4;
+                case RETIRE_SERVER -> servers > replicas;
                 default -> true;
             };
         }
@@ -135,6 +146,8 @@ public record Fault(Kind kind, Target target) {
         GATEWAY
     }
 
+    private static final int PLENTY_OF_SERVERS = 8;
+
     private static final List<Kind> AIMED = List.of(
             Kind.KILL,
             Kind.RESTART,
@@ -144,6 +157,8 @@ public record Fault(Kind kind, Target target) {
             Kind.EMPTY_DISK,
             Kind.OLD_DISK,
             Kind.DAMAGED_DISK);
+
+    private static final Set<Kind> OF_REPLICAS = Set.of(Kind.FIVE_REPLICAS, Kind.THREE_REPLICAS);
 
     /** The first three are no faults, and drawing the later ones too would change every recorded seed's plan. */
     private static final Set<Kind> NEVER_DRAWN = Set.of(
@@ -156,10 +171,13 @@ public record Fault(Kind kind, Target target) {
             Kind.LOST_THEN_LATE_RESTART,
             Kind.OLD_GENERATION);
 
-    /** Every kind that needs no zones, and the basic ones at every role. It starts with five servers and grows to seven. */
-    public static List<Fault> all() {
+    /** Every kind that needs no zones and keeps the replicas, and the basic ones at every role. It starts with five servers and grows to seven. */
+    public static List<Fault> all(int replicas) {
         List<Fault> plan = new ArrayList<>();
         for (Kind kind : Kind.values()) {
+            if (OF_REPLICAS.contains(kind) || !kind.suits(PLENTY_OF_SERVERS, replicas)) {
+                continue;
+            }
             if (kind == Kind.EVEN_SPLIT || kind == Kind.CUT_VOTERS) {
                 plan.add(new Fault(Kind.ADD_SERVER, Target.ANY));
             }
@@ -174,10 +192,10 @@ public record Fault(Kind kind, Target target) {
     }
 
     /** Faults drawn from a seed, which leave the number of servers as it is. */
-    public static List<Fault> random(int count, int servers, long seed) {
+    public static List<Fault> random(int count, int servers, int replicas, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Kind> kinds = Arrays.stream(Kind.values())
-                .filter(kind -> kind.suits(servers) && !NEVER_DRAWN.contains(kind))
+                .filter(kind -> kind.suits(servers, replicas) && !NEVER_DRAWN.contains(kind) && !OF_REPLICAS.contains(kind))
                 .toList();
         Target[] targets = Target.values();
         return Stream.generate(() ->
@@ -187,12 +205,18 @@ public record Fault(Kind kind, Target target) {
     }
 
     /** Refuses a plan with a fault that makes no sense for the cluster's size at that point. */
-    public static void requireFit(List<Fault> plan, int founders) {
+    public static void requireFit(List<Fault> plan, int founders, int foundingReplicas) {
         int servers = founders;
+        int replicas = foundingReplicas;
         for (Fault fault : plan) {
-            if (!fault.kind.suits(servers)) {
-                throw new BadInputException("%s cannot be done with %d servers".formatted(fault, servers));
+            if (!fault.kind.suits(servers, replicas)) {
+                throw new BadInputException("%s cannot be done with %d servers and %d replicas".formatted(fault, servers, replicas));
             }
+            replicas = switch (fault.kind) {
+                case FIVE_REPLICAS -> ClusterConfig.MOST_REPLICAS;
+                case THREE_REPLICAS -> ClusterConfig.USUAL_REPLICAS;
+                default -> replicas;
+            };
             servers += fault.kind == Kind.ADD_SERVER ? 1 : fault.kind == Kind.RETIRE_SERVER ? -1 : 0;
         }
     }

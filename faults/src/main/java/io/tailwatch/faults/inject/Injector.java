@@ -1,5 +1,6 @@
 package io.tailwatch.faults.inject;
 
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
@@ -67,7 +68,7 @@ public final class Injector {
                 ProgressBar.note("%d  %s".formatted(fromMs, current));
                 inject(fault.kind(), server, roles);
                 well = load.awaitRecovery(current, fromMs, fault.kind().mostStaleTicks());
-                if (!fault.kind().mayRenew()
+                if (!fault.kind().mayRenew(Roles.replicas(roles.status()))
                         && !Roles.generations(Load.status(wire)).equals(Roles.generations(roles.status()))) {
                     history.accept(
                             new Event.Trouble(System.currentTimeMillis(), current + " cost a shard its generation"));
@@ -132,6 +133,11 @@ public final class Injector {
             case CUT_REPLICAS -> split(roles.replicasWith(server).subList(0, 2), roles);
             case EVEN_SPLIT -> split(roles.serversFrom(server).subList(0, half), roles);
             case CUT_VOTERS -> split(roles.voters().subList(0, roles.voters().size() / 2 + 1), roles);
+            case TWO_LOST_APART -> losses.loseTwoApart(roles.replicasWith(server).subList(0, 2), roles);
+            case PAUSE_THEN_LOST -> losses.pauseAndLoseAnother(roles.replicasWith(server), roles);
+            case POWER_CUT_ONE_LOST -> losses.cutPowerAndLose(server, roles);
+            case FIVE_REPLICAS -> operator.setReplicas(ClusterConfig.MOST_REPLICAS);
+            case THREE_REPLICAS -> operator.setReplicas(ClusterConfig.USUAL_REPLICAS);
             case ADD_SERVER -> addServer();
             case RETIRE_SERVER -> retire(server, roles.allBut(one).getFirst());
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.faults.inject;
 
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.history.Event.Goal;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
@@ -16,22 +17,68 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
     private static final Goal.Limits WITH_BEST_EFFORT = new Goal.Limits(3, 45, 170);
     private static final Goal.Limits WITHOUT_RENEWAL = new Goal.Limits(30, 30, 30);
     private static final Goal.Limits AFTER_POWER_CUT = new Goal.Limits(60, 60, 180);
+    private static final Goal.Limits WITH_FIVE_REPLICAS = new Goal.Limits(5, 5, 5);
+    private static final Goal.Limits AFTER_POWER_CUT_OF_FIVE = new Goal.Limits(20, 20, 20);
 
+    private static final Duration MOMENT = Duration.ofSeconds(3);
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofSeconds(5);
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     void loseTwo(List<Integer> lost, Roles roles) throws IOException, InterruptedException {
         long fromMs = System.currentTimeMillis();
         bed.kill(lost);
-        load.awaitGoal(fromMs, roles.allBut(lost), WITH_BEST_EFFORT);
+        load.awaitGoal(fromMs, roles.allBut(lost), hasFive(roles) ? WITH_FIVE_REPLICAS : WITH_BEST_EFFORT);
         for (int server : lost) {
             bed.start(server);
         }
     }
 
+    private static boolean hasFive(Roles roles) {
+        return Roles.replicas(roles.status()) == ClusterConfig.MOST_REPLICAS;
+    }
+
+    void loseTwoApart(List<Integer> lost, Roles roles) throws IOException, InterruptedException {
+        bed.silence(lost.getFirst());
+        Thread.sleep(MOMENT);
+        goOnWithout(lost, roles);
+    }
+
+    /** The one that wakes has missed too much to be of help at once. */
+    void pauseAndLoseAnother(List<Integer> replicas, Roles roles) throws IOException, InterruptedException {
+        bed.pause(replicas.getFirst());
+        Thread.sleep(LONG_PAUSE);
+        bed.resume(replicas.getFirst());
+        goOnWithout(replicas.subList(1, 2), roles);
+    }
+
+    /** The last of them falls silent now. */
+    private void goOnWithout(List<Integer> lost, Roles roles) throws IOException, InterruptedException {
+        long fromMs = System.currentTimeMillis();
+        bed.silence(lost.getLast());
+        load.awaitGoal(fromMs, roles.allBut(lost), WITH_FIVE_REPLICAS);
+        bed.kill(lost);
+        for (int server : lost) {
+            bed.start(server);
+        }
+    }
+
+    /** Its machine is replaced once the others have gone on, so it comes back with an empty disk. */
+    void cutPowerAndLose(int lost, Roles roles) throws IOException, InterruptedException {
+        List<Integer> others = roles.allBut(List.of(lost));
+        bed.kill(roles.servers());
+        Disks.empty(bed.server(lost).data());
+        long startMs = System.currentTimeMillis();
+        for (int server : others) {
+            bed.start(server);
+        }
+        load.awaitGoal(startMs, others, AFTER_POWER_CUT_OF_FIVE);
+        bed.start(lost);
+    }
+
     /** The second comes before the first has lost its seat. */
     void loseOneAndRestartSoon(List<Integer> replicas, Roles roles) throws IOException, InterruptedException {
-        loseOneAndRestart(replicas, roles, PAUSE, WITH_RENEWAL);
+        loseOneAndRestart(replicas, roles, PAUSE, hasFive(roles) ? WITHOUT_RENEWAL : WITH_RENEWAL);
     }
 
     void loseOneAndRestartLater(List<Integer> replicas, Roles roles) throws IOException, InterruptedException {

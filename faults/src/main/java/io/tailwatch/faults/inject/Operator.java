@@ -1,5 +1,6 @@
 package io.tailwatch.faults.inject;
 
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.RecordedReplies;
@@ -29,7 +30,6 @@ public final class Operator {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIMIT = Duration.ofMinutes(2);
-    static final int REPLICAS = 3;
 
     private final Wire wire;
 
@@ -72,7 +72,7 @@ public final class Operator {
         return status.path("shards")
                 .valueStream()
                 .filter(shard -> !servers.contains(shard.path("leader").asInt(-1))
-                        || shard.path("replicas").size() != REPLICAS
+                        || shard.path("replicas").size() != Roles.replicas(status)
                         || !servers.containsAll(Roles.ids(shard.path("replicas"))))
                 .map(JsonNode::toString)
                 .findFirst();
@@ -118,6 +118,14 @@ public final class Operator {
 
     void add(Member member) throws StuckException, InterruptedException {
         await("to add a server", () -> failure(wire.call(wire.anyServer(), "POST", "/v1/members", member, TIMEOUT)));
+    }
+
+    void setReplicas(int count) throws StuckException, InterruptedException {
+        Map<String, Integer> body = Map.of("replicas", count);
+        await("to set the replicas", () -> failure(wire.call(wire.anyServer(), "PUT", "/v1/replicas", body, TIMEOUT)));
+        for (int server : wire.servers()) {
+            awaitStatus(server, "for the replicas to be in place", now -> Roles.replicas(now) == count && now.path("replicas_in_place").asBoolean());
+        }
     }
 
     /** Returns once the witness no longer lists the server. */

@@ -60,6 +60,10 @@ record Roles(JsonNode status, List<Integer> servers, int gateway, SplittableRand
         return choice.get(random.nextInt(choice.size()));
     }
 
+    static int replicas(JsonNode status) {
+        return status.required("replicas").asInt();
+    }
+
     /** Each shard's newest. */
     static List<Integer> generations(JsonNode status) {
         return status.path("shards")
