@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.FaultTest;
 import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.inject.Fault;
@@ -11,6 +10,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

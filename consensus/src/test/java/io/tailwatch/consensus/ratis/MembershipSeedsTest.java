@@ -112,7 +112,8 @@ class MembershipSeedsTest {
 
         void round() throws IOException {
             writes = true;
-            groups().forEach(group -> writers.add(CompletableFuture.runAsync(() -> write(group), Thread::startVirtualThread)));
+            groups().forEach(group ->
+                    writers.add(CompletableFuture.runAsync(() -> write(group), Thread::startVirtualThread)));
             try {
                 for (int step = 0; step < 8; step++) {
                     if (step % 4 == 0) {
@@ -123,7 +124,8 @@ class MembershipSeedsTest {
                         inject(any(List.of(Fault.values())));
                     }
                     // So that the next step lands anywhere in what this one has set off.
-                    LockSupport.parkNanos(Duration.ofMillis(random.nextInt(LONGEST_STEP_MILLIS)).toNanos());
+                    LockSupport.parkNanos(Duration.ofMillis(random.nextInt(LONGEST_STEP_MILLIS))
+                            .toNanos());
                 }
                 while (!cures.isEmpty()) {
                     cures.removeFirst().run();
@@ -145,7 +147,8 @@ class MembershipSeedsTest {
             switch (change) {
                 case REPLICAS -> replicas = ClusterConfig.USUAL_REPLICAS + ClusterConfig.MOST_REPLICAS - replicas;
                 case ZONES -> members.replaceAll(member -> member.inZone("zone-" + random.nextInt(4)));
-                case RETIREMENT -> retiring = members.size() > ClusterConfig.MOST_REPLICAS ? Set.of(any(ids())) : retiring;
+                case RETIREMENT ->
+                    retiring = members.size() > ClusterConfig.MOST_REPLICAS ? Set.of(any(ids())) : retiring;
             }
             steps.add("%s to %d replicas without %s".formatted(change, replicas, retiring));
             version += change == Change.RETIREMENT ? 0 : 1;
@@ -162,7 +165,8 @@ class MembershipSeedsTest {
 
         private void inject(Fault fault) throws IOException {
             int drawn = any(ids());
-            int server = fault == Fault.CRASH_OF_LEADER ? cluster.findLeader(SHARD).orElse(drawn) : drawn;
+            int server =
+                    fault == Fault.CRASH_OF_LEADER ? cluster.findLeader(SHARD).orElse(drawn) : drawn;
             boolean harmsADisk = fault == Fault.EMPTY_DISK || fault == Fault.ROLLED_BACK_DISK;
             // Only one disk at a time is promised.
             if (down.contains(server) || (harmsADisk && hasHarmedADisk)) {
@@ -214,9 +218,11 @@ class MembershipSeedsTest {
             await("every replica in place", () -> cluster.all().stream().allMatch(this::isSettled));
             for (int group : groups().toArray()) {
                 List<Integer> voters = cluster.get(cluster.leader(group)).voters(group);
-                await("all entries of group " + group, () -> voters.stream()
-                        .filter(cluster.get(cluster.leader(group)).voters(group)::contains)
-                        .allMatch(voter -> cluster.tally(voter, group).count() == cluster.acknowledged(group)));
+                await(
+                        "all entries of group " + group,
+                        () -> voters.stream()
+                                .filter(cluster.get(cluster.leader(group)).voters(group)::contains)
+                                .allMatch(voter -> cluster.tally(voter, group).count() == cluster.acknowledged(group)));
             }
             hasHarmedADisk = false;
             for (int server : retiring) {
@@ -238,9 +244,13 @@ class MembershipSeedsTest {
         List<String> views() {
             return up().stream()
                     .map(cluster::get)
-                    .map(server -> "%n%s %s".formatted(
-                            groups().mapToObj(group -> server.leader(group).orElse(-1) + " leads " + server.voters(group) + server.replicas(group)).toList(),
-                            server.problems()))
+                    .map(server -> "%n%s %s"
+                            .formatted(
+                                    groups().mapToObj(group ->
+                                                    server.leader(group).orElse(-1) + " leads " + server.voters(group)
+                                                            + server.replicas(group))
+                                            .toList(),
+                                    server.problems()))
                     .toList();
         }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.RatisNames;
+import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -186,6 +188,67 @@ class UnfinishedSwapTest {
             assertThat(cluster.tally(JOINER, SHARD).count()).isEqualTo(30);
             assertThat(cluster.get(JOINER).replica(SHARD).last().getTerm()).isEqualTo(term);
         }
+    }
+
+    @Test
+    void aJoinerThatIsGivenUpDeletesItsFilesAndLaterJoinsAfresh() throws IOException {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 30, 100_000);
+            cluster.awaitWhole(SHARD, 0, 1, LEAVER);
+            var isHeld = new AtomicBoolean();
+            cluster.lose((to, request) -> {
+                if (to == JOINER && appendIn(request).getEntriesCount() > 0) {
+                    isHeld.compareAndSet(false, lastIndexAt(cluster, JOINER) > 0);
+                }
+                return isHeld.get() && to == JOINER && appendIn(request).hasServerRequest();
+            });
+            retireTheLeaver(cluster);
+            await("an acknowledged batch", isHeld::get);
+            assertThat(hasFiles(cluster, JOINER)).isTrue();
+
+            cluster.all().forEach(server -> server.place(Set.of(), Set.of()));
+            cluster.get(cluster.leader(SHARD)).replica(SHARD).giveUpCatchUp();
+            await("the end of its files", () -> !hasFiles(cluster, JOINER));
+            cluster.commit(SHARD, 1, 8);
+
+            cluster.lose((_, _) -> false);
+            retireTheLeaver(cluster);
+            cluster.awaitWhole(SHARD, 0, 1, JOINER);
+            assertThat(cluster.tally(JOINER, SHARD).count()).isEqualTo(31);
+        }
+    }
+
+    private static boolean hasFiles(TestCluster cluster, int server) {
+        return new ReplicaFolder(cluster.disk(server), cluster.config.clusterId(), SHARD).exists();
+    }
+
+    /** The restarted servers do not know yet that the leaver retires, so they take it back in place of the joiner. */
+    @Test
+    void aSwapThatEndsBeforeThePlacementIsKnownAgainIsUndoneAndThenRedone() {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            var _ = killTheLeaderInASwap(cluster, () -> cluster.mute(LEAVER));
+            cluster.stop(1 - proposer, LEAVER, JOINER);
+            cluster.lose((_, _) -> false);
+            cluster.unmute(LEAVER);
+            cluster.startAll();
+
+            cluster.commit(SHARD, 1, 8);
+            awaitVoters(cluster, 0, 1, LEAVER);
+            cluster.commit(SHARD, 1, 8);
+            retireTheLeaver(cluster);
+            awaitVoters(cluster, 0, 1, JOINER);
+            assertThat(cluster.tally(JOINER, SHARD).count()).isEqualTo(5);
+        }
+    }
+
+    private static void awaitVoters(TestCluster cluster, int... servers) {
+        List<Integer> wanted = Arrays.stream(servers).boxed().toList();
+        await("the voters " + wanted, () -> {
+            RatisGroups leader = cluster.get(cluster.leader(SHARD));
+            return leader.isInPlace(SHARD) && leader.voters(SHARD).equals(wanted);
+        });
+        cluster.awaitWhole(SHARD, servers);
     }
 
     /** A server that restarts must be told again, as the control log would tell it. Otherwise it swaps the joiner out. */

@@ -1,21 +1,21 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.history.RecordedReplies;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.check.HistoryEvidence.Connection;
 import io.tailwatch.faults.check.HistoryEvidence.Delivery;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Health;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
+import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -95,7 +95,9 @@ final class ResumeCheck {
         evidence.all(Event.Observed.class).stream()
                 .map(Event.Observed::exchange)
                 .filter(Event.Exchange::isOk)
-                .forEach(status -> replicasByMs.put(status.repliedMs(), RecordedReplies.json(status).path("replicas").asInt()));
+                .forEach(status -> replicasByMs.put(
+                        status.repliedMs(),
+                        RecordedReplies.json(status).path("replicas").asInt()));
         fromControl = absences.stream().map(this::untilReady).toList();
         ofVoters = fromControl.stream().filter(this::mayBeOfAVoter).toList();
     }

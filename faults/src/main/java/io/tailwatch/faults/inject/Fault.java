@@ -1,7 +1,7 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,8 +98,9 @@ public record Fault(Kind kind, Target target) {
 
         /** Whether it keeps a shard without a leader for long enough to excuse a new generation. */
         boolean mayRenew(int replicas) {
-            return replicas == ClusterConfig.USUAL_REPLICAS && Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION)
-                    .contains(this);
+            return replicas == ClusterConfig.USUAL_REPLICAS
+                    && Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION)
+                            .contains(this);
         }
 
         /** The most ticks that it may cost any one query, from its start to the next fault. Null for no limit. */
@@ -109,6 +110,7 @@ public record Fault(Kind kind, Target target) {
                 case STOP, ROLLING_RESTART, FIVE_REPLICAS, THREE_REPLICAS -> 0;
                 case SLOW_DISK, HUNG_DISK, FLAPPING_DISK, SLOW_CORES -> 1;
                 case SLOW_LINK, ZONE_CUT, ZONE_DOWN -> 2;
+                case TWO_LOST_APART, PAUSE_THEN_LOST -> 4;
                 // One zone stands aside after about 3 s, and is then lost like any other.
                 case ZONES_APART -> 5;
                 default -> null;
@@ -195,7 +197,8 @@ public record Fault(Kind kind, Target target) {
     public static List<Fault> random(int count, int servers, int replicas, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Kind> kinds = Arrays.stream(Kind.values())
-                .filter(kind -> kind.suits(servers, replicas) && !NEVER_DRAWN.contains(kind) && !OF_REPLICAS.contains(kind))
+                .filter(kind ->
+                        kind.suits(servers, replicas) && !NEVER_DRAWN.contains(kind) && !OF_REPLICAS.contains(kind))
                 .toList();
         Target[] targets = Target.values();
         return Stream.generate(() ->
@@ -210,7 +213,8 @@ public record Fault(Kind kind, Target target) {
         int replicas = foundingReplicas;
         for (Fault fault : plan) {
             if (!fault.kind.suits(servers, replicas)) {
-                throw new BadInputException("%s cannot be done with %d servers and %d replicas".formatted(fault, servers, replicas));
+                throw new BadInputException(
+                        "%s cannot be done with %d servers and %d replicas".formatted(fault, servers, replicas));
             }
             replicas = switch (fault.kind) {
                 case FIVE_REPLICAS -> ClusterConfig.MOST_REPLICAS;

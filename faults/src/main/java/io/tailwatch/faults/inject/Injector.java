@@ -1,10 +1,10 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
 import io.tailwatch.tools.ProgressBar;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,7 +133,8 @@ public final class Injector {
             case CUT_REPLICAS -> split(roles.replicasWith(server).subList(0, 2), roles);
             case EVEN_SPLIT -> split(roles.serversFrom(server).subList(0, half), roles);
             case CUT_VOTERS -> split(roles.voters().subList(0, roles.voters().size() / 2 + 1), roles);
-            case TWO_LOST_APART -> losses.loseTwoApart(roles.replicasWith(server).subList(0, 2), roles);
+            case TWO_LOST_APART ->
+                losses.loseTwoApart(roles.replicasWith(server).subList(0, 2), roles);
             case PAUSE_THEN_LOST -> losses.pauseAndLoseAnother(roles.replicasWith(server), roles);
             case POWER_CUT_ONE_LOST -> losses.cutPowerAndLose(server, roles);
             case FIVE_REPLICAS -> operator.setReplicas(ClusterConfig.MOST_REPLICAS);

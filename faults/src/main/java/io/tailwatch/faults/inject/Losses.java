@@ -1,9 +1,9 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.faults.history.Event.Goal;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
+import io.tailwatch.transport.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,15 +20,20 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
     private static final Goal.Limits WITH_FIVE_REPLICAS = new Goal.Limits(5, 5, 5);
     private static final Goal.Limits AFTER_POWER_CUT_OF_FIVE = new Goal.Limits(20, 20, 20);
 
+    private static final Duration PAST_A_RENEWAL = Duration.ofSeconds(35);
     private static final Duration MOMENT = Duration.ofSeconds(3);
     private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofSeconds(5);
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     void loseTwo(List<Integer> lost, Roles roles) throws IOException, InterruptedException {
+        if (hasFive(roles)) {
+            loseTwo(lost, Duration.ZERO, roles);
+            return;
+        }
         long fromMs = System.currentTimeMillis();
         bed.kill(lost);
-        load.awaitGoal(fromMs, roles.allBut(lost), hasFive(roles) ? WITH_FIVE_REPLICAS : WITH_BEST_EFFORT);
+        load.awaitGoal(fromMs, roles.allBut(lost), WITH_BEST_EFFORT);
         for (int server : lost) {
             bed.start(server);
         }
@@ -39,8 +44,12 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
     }
 
     void loseTwoApart(List<Integer> lost, Roles roles) throws IOException, InterruptedException {
+        loseTwo(lost, MOMENT, roles);
+    }
+
+    private void loseTwo(List<Integer> lost, Duration apart, Roles roles) throws IOException, InterruptedException {
         bed.silence(lost.getFirst());
-        Thread.sleep(MOMENT);
+        Thread.sleep(apart);
         goOnWithout(lost, roles);
     }
 
@@ -57,6 +66,7 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
         long fromMs = System.currentTimeMillis();
         bed.silence(lost.getLast());
         load.awaitGoal(fromMs, roles.allBut(lost), WITH_FIVE_REPLICAS);
+        Thread.sleep(PAST_A_RENEWAL);
         bed.kill(lost);
         for (int server : lost) {
             bed.start(server);
@@ -73,6 +83,7 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
             bed.start(server);
         }
         load.awaitGoal(startMs, others, AFTER_POWER_CUT_OF_FIVE);
+        Thread.sleep(PAST_A_RENEWAL);
         bed.start(lost);
     }
 

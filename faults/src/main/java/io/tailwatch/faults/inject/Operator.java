@@ -1,6 +1,5 @@
 package io.tailwatch.faults.inject;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.RecordedReplies;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -124,7 +124,11 @@ public final class Operator {
         Map<String, Integer> body = Map.of("replicas", count);
         await("to set the replicas", () -> failure(wire.call(wire.anyServer(), "PUT", "/v1/replicas", body, TIMEOUT)));
         for (int server : wire.servers()) {
-            awaitStatus(server, "for the replicas to be in place", now -> Roles.replicas(now) == count && now.path("replicas_in_place").asBoolean());
+            awaitStatus(
+                    server,
+                    "for the replicas to be in place",
+                    now -> Roles.replicas(now) == count
+                            && now.path("replicas_in_place").asBoolean());
         }
     }
 

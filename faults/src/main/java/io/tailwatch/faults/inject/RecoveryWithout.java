@@ -1,9 +1,9 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.transport.ClusterConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.inject.Operator.StuckException;
+import io.tailwatch.transport.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -84,7 +84,8 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
     }
 
     private boolean mustWait(int group) {
-        return voters(group).size() == ClusterConfig.USUAL_REPLICAS && voters(group).contains(absent);
+        return voters(group).size() == ClusterConfig.USUAL_REPLICAS
+                && voters(group).contains(absent);
     }
 
     private boolean waitsOn(int server, int group) {

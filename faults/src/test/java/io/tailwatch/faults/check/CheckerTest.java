@@ -341,6 +341,16 @@ class CheckerTest {
     }
 
     @Test
+    void withFiveReplicasOnlyAThirdLostServerExcusesIt() throws IOException {
+        resumeIncomplete();
+        events.add(new Event.Observed(reply(START_MS - 10_000, 200, "{\"replicas\":5}")));
+        events.add(new Event.Outage(List.of(1, 2), START_MS + 30_000, START_MS + 40_000));
+        assertThat(broken()).containsExactly(Rule.INCOMPLETE_RESUME);
+        events.add(new Event.Paused(3, START_MS + 31_000, START_MS + 32_000));
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
     void aResultThatWasNeverComputedMayBeIncompleteOnAReconnect() throws IOException {
         deliver(900, Result.incomplete(QUERY.id(), TICK));
         resumeIncomplete();
