@@ -15,7 +15,7 @@ Five servers on three cores, with 5,000 vehicles, 50 queries and a window of 20.
 | 3 | 13% | 52, until the run ended | 10% |
 | 5 | 100% | 0 | none |
 
-A killed process is noticed at once, so machines that fall silent will cost more. What five cost in capacity has not been measured, so three stay the default.
+A killed process is noticed at once, so machines that fall silent will cost more. [What five cost](changing-replicas.md#three-against-five) keeps three the default.
 
 **What assumed three.** `Fence` and the rule for a dead voter's seat were general already.
 
@@ -32,8 +32,16 @@ A killed process is noticed at once, so machines that fall silent will cost more
 | The sender tells the receivers of each other | One more message for each part |
 | **The sender, and a receiver only once its sender is gone** | Two receivers may then both copy, and make four or five |
 
-A receiver serves its copy without knowing whether the other has arrived. Gateways ask it only when the finder is away or late. So if the finder dies between its two sends, and the receiver dies before it has copied again, a delivered result resumes as `incomplete`.
+At first a receiver served its copy without knowing whether the other had arrived. So if the finder died between its two sends, and then the receiver, a delivered result resumed as `incomplete`.
 
-**Not covered.** Still only one disk may be rolled back. A running cluster changes its replicas only by a switch. `faults` starts clusters of three replicas only.
+| Cure | Against it |
+| --- | --- |
+| The first receiver passes the part on, and answers after the second | Two hops before every result |
+| A receiver makes a copy of whatever it is asked for | After a crash, a resume of 60 ticks would wait for up to 85 MB of copies, and a request is held for only 140 ms |
+| **The finder tells both receivers once both have answered. One that is asked before that makes a copy first.** | Two small messages for each part, which nothing waits for |
+
+Only the last was built.
+
+**Not covered.** Still only one disk may be rolled back.
 
 **Tests.** `FiveReplicasTest` on Ratis and in the simulation, `SeedsTest.fiveReplicasBreakNoPromise`, `ThirdCopyTest`, and cases in `PlacementTest`, `MemoryAccountTest` and `PeersTest`.

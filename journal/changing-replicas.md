@@ -1,0 +1,59 @@
+# Changing the replicas of a running cluster
+
+**Problem.** The count was in `config.json`. A cluster that had grown to five servers got [five replicas](five-replicas.md) only by a switch to a second cluster.
+
+| Where the count lives | Against it |
+| --- | --- |
+| `config.json`, and a rolling restart | Leaders with the old file and the new would undo each other's moves, and servers refuse a peer with other settings |
+| The control state alone | A shard's leader can be elected before its server has read the control log, and would drop two voters after each restart |
+| **The control state, and with it the list of members** | None found. Heartbeats spread that list, disks keep it, and a server with an old one gets no majority. |
+
+Only the last was built. `SetReplicas` is one entry, and `Moves` needed no change: it adds or drops one voter at a time.
+
+- The entry is refused without five servers that stay. A retirement reads the count as it is applied, so the two cannot both pass.
+- The command is refused if the present load would fill the heaps with five.
+- Room for vehicles and streams, and the copies of results, follow the entry at once. So they are there when `replicas_in_place` turns true.
+- `DiskWatch` took a majority from the wanted count. With three voters and five wanted, one short disk would have stopped a shard. It now asks for the group's own majority.
+- A backup names the count, and a standby asks its owner's status. If the owner does not answer, the standby takes the founding count.
+
+**What remains.** A group has four voters on the way, and with three zones two of them share one. Losing that zone just then stops the shard until it is back or renewed. Adding both voters in one joint change would cure that, and was not built.
+
+## Three against five
+
+The city on 5 × 4 cores of an otherwise idle 32-core EPYC, with 60 ticks of warm-up and 40 measured. Three runs each, in turn:
+`benchmarks/scorecard everyday --warmup 60 --ticks 40 --init=--replicas=N --`.
+
+| | Three | Five |
+| --- | --- | --- |
+| Exact and on time | 100% each | 100% each |
+| Positions saved | 100% each | 100%, 100%, 99.9972% |
+| CPU, cores | 5.66, 5.16, 5.23 | 5.95, 5.79, 5.41 |
+| Of that, not matching | 2.73, 2.38, 2.34 | 3.15, 2.86, 2.67 |
+| Acknowledgement p99, ms | 158, 150, 151 | 164, 156, 155 |
+| Close to receipt p99, ms | 274, 279, 268 | 315, 266, 264 |
+| All disks, GB | 3.05, 3.01, 3.01 | 4.99, 5.00, 5.06 |
+| Largest RSS, GB | 7.2 | 8.2 to 8.3 |
+
+The medians of CPU differ by 11%, though the ranges overlap. The clearer cost is room, since `MemoryAccount` plans for two lost servers. These are its limits, with heaps of 9,600 MB, 50,000 queries and a shard for each server:
+
+| Servers | Vehicles with three | With five | |
+| ---: | ---: | ---: | ---: |
+| 5 | 8.8M | 7.2M | −18% |
+| 7 | 13.5M | 10.5M | −22% |
+| 10 | 19.8M | 16.0M | −19% |
+| 20 | 40.9M | 35.7M | −13% |
+
+Five were to become the default if they cost no more than a tenth of the capacity. **So three stay the default.** An earlier trial with a fifth of the city had shown 6% more CPU, and we had not thought of the room.
+
+## Tests
+
+| Test | What it does | Longer run |
+| --- | --- | --- |
+| `ChangingReplicasTest` | The simulation, up and down: with no fault and no excuse, and among random faults | 150 seeds passed |
+| `MembershipSeedsTest` | Seven servers on Ratis. The count, zones and retirements change among overlapping crashes, power cuts, cuts, and empty or rolled-back disks, while entries are committed. | 40 seeds of four rounds passed |
+| `UnfinishedSwapTest` | Now also a joiner that is given up, and a swap that ends before the placement is known again | |
+| `MembersTest` | The command, a restart, backups and a standby | |
+
+A power cut in these keeps the page cache.
+
+With five replicas the fault test is stricter: no fault may cost a generation, and only three absent servers excuse a result that a resume lacks.
