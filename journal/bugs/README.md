@@ -27,6 +27,6 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [queries](queries/README.md) | Adding, replacing and ending queries and feeds | 0 | 0 | 0 | 14 | 0 |
 | [replication](replication/README.md) | Raft, elections, disks and shards' leases | 2 | 1 | 3 | 46 | 0 |
 | [restores](restores/README.md) | Backups, snapshots and restored clusters | 0 | 0 | 0 | 18 | 29 |
-| [results](results/README.md) | Matching, streams and resumes | 2 | 2 | 0 | 18 | 0 |
+| [results](results/README.md) | Matching, streams and resumes | 1 | 2 | 0 | 19 | 0 |
 | [security](security/README.md) | Tokens, certificates, the audit log and retention | 0 | 1 | 2 | 28 | 0 |
 | [standby](standby/README.md) | Following another cluster, and switching to it | 0 | 2 | 0 | 29 | 13 |
