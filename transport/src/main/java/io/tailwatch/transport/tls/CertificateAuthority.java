@@ -5,7 +5,9 @@ import io.tailwatch.model.Hosts;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -39,6 +41,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -200,7 +203,13 @@ public final class CertificateAuthority {
     }
 
     private static void writePem(Path file, List<?> contents) throws IOException {
-        PrivateFiles.replace(file, Pem.encode(contents));
+        var text = new StringWriter();
+        try (var pem = new JcaPEMWriter(text)) {
+            for (Object content : contents) {
+                pem.writeObject(content);
+            }
+        }
+        PrivateFiles.replace(file, text.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     private static PrivateKey readKey(Path file) throws IOException {

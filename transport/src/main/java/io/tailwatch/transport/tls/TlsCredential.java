@@ -1,5 +1,6 @@
 package io.tailwatch.transport.tls;
 
+import io.netty.util.NetUtil;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Hosts;
 import io.vertx.core.buffer.Buffer;
@@ -16,7 +17,6 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
-import org.bouncycastle.util.IPAddress;
 
 /** A chain of certificates and the private key of its first, as read from two PEM files. */
 public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyCertOptions options) {
@@ -69,11 +69,12 @@ public record TlsCredential(List<X509Certificate> chain, PrivateKey key, PemKeyC
 
     static boolean covers(X509Certificate certificate, String called) {
         String host = Hosts.withoutLastDot(called);
+        boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         try {
             for (List<?> name :
                     Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
                 String value = String.valueOf(name.get(1));
-                boolean matches = IPAddress.isValid(host)
+                boolean matches = isAddress
                         ? name.getFirst().equals(IP_ADDRESS)
                                 && InetAddress.ofLiteral(value).equals(InetAddress.ofLiteral(host))
                         : name.getFirst().equals(DNS_NAME)
