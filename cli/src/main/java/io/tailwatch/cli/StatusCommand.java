@@ -149,6 +149,14 @@ final class StatusCommand implements Callable<Integer> {
                 leaderless,
                 status.has("replicas") ? ", " + status.path("replicas") + " replicas wanted" : "");
         tenureOf(status).ifPresent(System.out::println);
+        JsonNode teams = status.path("teams");
+        if (teams.isObject()) {
+            System.out.printf(
+                    "Teams: %s, of servers %s. No more, since %s.%n",
+                    teams.path("count"),
+                    teams.path("servers"),
+                    teams.path("why").asText());
+        }
         printFixes(status.path("fixes"));
         JsonNode headroom = status.path("headroom");
         System.out.printf(

@@ -64,6 +64,12 @@ public final class LeaderDirectory {
         kept.current().forEach(group -> assumed.put(group, founding.get(group)));
     }
 
+    /** The listener is run when a server comes or goes, or a leader's claim changes. It must only hand work to a loop. */
+    public static void onNews(Liveness liveness, Runnable listener) {
+        liveness.onVerdict(listener);
+        liveness.onAnnouncement(SUBJECT, listener);
+    }
+
     public KeptGroups kept() {
         return kept;
     }
@@ -150,9 +156,17 @@ public final class LeaderDirectory {
             }
         }
         // A server can do without a shard that is down, but not without the control group.
-        Predicate<Integer> counts = group -> hasQuorum(group) || (group == Groups.CONTROL && !isVouchedFor.test(group));
+        Predicate<Integer> counts =
+                group -> hasQuorum(group, this::mayVote) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
                 .noneMatch(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group));
+    }
+
+    /** A server that has just started suspects all that it has yet to meet. */
+    private boolean mayVote(int server) {
+        return liveness.verdict(server) != Liveness.Verdict.LOST
+                || liveness.serves(server)
+                || liveness.standsAside(server);
     }
 
     /** See {@link HostedGroups#absentFrom}. */

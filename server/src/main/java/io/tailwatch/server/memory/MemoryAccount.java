@@ -29,6 +29,7 @@ public final class MemoryAccount {
             long regionPaths,
             long mostRegionPaths,
             QueryRoom queryRoom,
+            double roomShare,
             QueryLimit queries,
             Headroom headroom,
             boolean refusing) {}
@@ -214,6 +215,7 @@ public final class MemoryAccount {
                 Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long)
                         fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
                 grant.room(),
+                footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -256,6 +258,11 @@ public final class MemoryAccount {
     /** Of this server's region. */
     public QueryRoom queryRoom() {
         return limits.queryRoom();
+    }
+
+    /** The most of all paths and queries that the smallest server's region has room for now. It may be more than 1. */
+    public double roomShare() {
+        return limits.roomShare();
     }
 
     public QueryLimit queryLimit() {
