@@ -156,7 +156,12 @@ final class Hotspot {
         if (count < (isEmpty() ? PackedPaths.FOUNDERS : FEW_NEWCOMERS)) {
             return false;
         }
-        PackedPaths some = new PackedPaths(paths, Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds).toArray());
+        PackedPaths some = new PackedPaths(
+                paths,
+                Arrays.stream(keys, 0, count)
+                        .mapToInt(SlotKeys::slot)
+                        .filter(paths::holds)
+                        .toArray());
         IntArrayList packed = new IntArrayList();
         if (read(() -> packed.addAll(some.pick(this::isAmongMembers)) ? packed.size() : 0) < FEW_NEWCOMERS) {
             return false;

@@ -56,7 +56,8 @@ final class PackedPaths {
     }
 
     private IntArrayList those(IntPredicate wanted) {
-        return IntArrayList.toList(IntStream.range(0, slots.length).filter(wanted).map(path -> slots[path]));
+        return IntArrayList.toList(
+                IntStream.range(0, slots.length).filter(wanted).map(path -> slots[path]));
     }
 
     private boolean keepsToCrowdedEdges(int path) {
