@@ -50,10 +50,21 @@ Five were to become the default if they cost no more than a tenth of the capacit
 | Test | What it does | Longer run |
 | --- | --- | --- |
 | `ChangingReplicasTest` | The simulation, up and down: with no fault and no excuse, and among random faults | 150 seeds passed |
-| `MembershipSeedsTest` | Seven servers on Ratis. The count, zones and retirements change among overlapping crashes, power cuts, cuts, and empty or rolled-back disks, while entries are committed. | 40 seeds of four rounds passed |
+| `MembershipSeedsTest` | Seven servers on Ratis. The count, zones and retirements change among overlapping crashes, power cuts, cuts, and empty or rolled-back disks, while entries are committed. | 80 seeds of four or five rounds passed |
 | `UnfinishedSwapTest` | Now also a joiner that is given up, and a swap that ends before the placement is known again | |
 | `MembersTest` | The command, a restart, backups and a standby | |
 
-A power cut in these keeps the page cache.
+A power cut in these keeps the page cache. `MembershipSeedsTest` is weak on the proof of disks: with a `Fence` that forbids nothing, 15 seeds of three rounds still passed.
 
 With five replicas the fault test is stricter: no fault may cost a generation, and only three absent servers excuse a result that a resume lacks.
+`tailwatch faults --seed 3` with the faults below broke no promise, on six cores with 5,000 vehicles. Lost servers fell silent, and stayed away for about 40 s. One run:
+
+| Fault | Exact again after, s | Stale ticks of the worst query, the return included | Positions refused, in ticks' worth |
+| --- | ---: | ---: | ---: |
+| `five-replicas`, `three-replicas` | | 0 | 0 |
+| `two-lost` | 1 | 2 | 1.7 |
+| `two-lost-apart` | 1 | 4 | 1.0 |
+| `pause-then-lost` | 1 | 0 | 0.5 |
+| `power-cut-one-lost` | 10 | 11 | 3.9 |
+
+So two losses still cost more than the one tick that was the goal. We did not find out how much of that is the test's own clients, which wait for the silent servers. Two earlier runs with absences of a few seconds passed too, with at most 2 stale ticks for two losses.
