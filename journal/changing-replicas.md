@@ -54,7 +54,7 @@ Five were to become the default if they cost no more than a tenth of the capacit
 | `UnfinishedSwapTest` | Now also a joiner that is given up, and a swap that ends before the placement is known again | |
 | `MembersTest` | The command, a restart, backups and a standby | |
 
-A power cut in these keeps the page cache. `MembershipSeedsTest` is weak on the proof of disks: with a `Fence` that forbids nothing, 15 seeds of three rounds still passed.
+A power cut in these keeps the page cache. `MembershipSeedsTest` is weak on the proof of disks: with a `Fence` that forbids nothing, 15 seeds of three rounds still passed. It needs a step that empties a disk beside followers that lag.
 
 With five replicas the fault test is stricter: no fault may cost a generation, and only three absent servers excuse a result that a resume lacks.
 `tailwatch faults --seed 3` with the faults below broke no promise, on six cores with 5,000 vehicles. Lost servers fell silent, and stayed away for about 40 s. One run:
