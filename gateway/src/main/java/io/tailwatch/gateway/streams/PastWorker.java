@@ -16,6 +16,9 @@ final class PastWorker implements Executor {
     /** Of CPU time. On a busy machine each change of thread takes far longer than a small job. */
     private static final long TURN_NANOS = Duration.ofMillis(5).toNanos();
 
+    /** A rest that took longer than was meant, as on a busy machine, counts for later turns up to this. */
+    private static final long MOST_SAVED_NANOS = Duration.ofMillis(100).toNanos();
+
     private final Platform platform;
     private final Loop loop;
     private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
@@ -23,9 +26,13 @@ final class PastWorker implements Executor {
     /** During a turn and its rest. */
     private boolean busy;
 
+    /** When the CPU time so far will have been rested for. Only turns use it. */
+    private long restedAtNanos;
+
     PastWorker(Platform platform, Loop loop) {
         this.platform = platform;
         this.loop = loop;
+        restedAtNanos = platform.nanos();
     }
 
     @Override
@@ -52,6 +59,12 @@ final class PastWorker implements Executor {
             jobs.remove().run();
             usedNanos = platform.threadCpuNanos() - startCpuNanos;
         }
-        loop.after(Duration.ofNanos(Math.max(0, startNanos + 2 * usedNanos - platform.nanos())), this::next);
+        restedAtNanos = Math.max(restedAtNanos, startNanos - MOST_SAVED_NANOS) + 2 * usedNanos;
+        long restNanos = restedAtNanos - platform.nanos();
+        if (restNanos <= 0 && !jobs.isEmpty()) {
+            platform.workers(Priority.LIVE).execute(this::takeTurn);
+        } else {
+            loop.after(Duration.ofNanos(Math.max(0, restNanos)), this::next);
+        }
     }
 }

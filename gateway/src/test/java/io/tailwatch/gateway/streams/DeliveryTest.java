@@ -525,6 +525,21 @@ class DeliveryTest {
     }
 
     @Test
+    void aLongWaitForACoreSparesStreamsThatAreFarBehindTheirNextRests() {
+        var worker = new PastWorker(gateway.platform, gateway.time.newLoop("streams"));
+        AtomicInteger done = new AtomicInteger();
+        for (int job = 0; job < 100; job++) {
+            worker.execute(() -> {
+                gateway.pausedNanos += Duration.ofMillis(done.getAndIncrement() == 0 ? 105 : 10)
+                        .toNanos();
+                gateway.cpuNanos += Duration.ofMillis(10).toNanos();
+            });
+        }
+        gateway.pass(1);
+        assertThat(done).hasValue(10);
+    }
+
+    @Test
     void streamsThatAreFarBehindDoNotRestAfterWaitingForACore() {
         var worker = new PastWorker(gateway.platform, gateway.time.newLoop("streams"));
         AtomicInteger done = new AtomicInteger();
