@@ -36,6 +36,7 @@ final class Connection {
     private static final Topic[] TOPICS = Topic.values();
 
     private final NetSocketInternal socket;
+    private final FrameWriter writer;
     private final ByteBuf header =
             Unpooled.wrappedBuffer(new byte[Frame.HEADER_BYTES]).clear();
     private final Listener listener;
@@ -55,6 +56,7 @@ final class Connection {
         this.founding = founding;
         this.listener = listener;
         socket = (NetSocketInternal) netSocket;
+        writer = new FrameWriter(socket);
         socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
         // Frames that are sent in one turn of the loop share a TLS record, a system call and a segment.
         ChannelHandlerContext vertx = socket.channelHandlerContext();
@@ -91,17 +93,9 @@ final class Connection {
         write(frame);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private void write(Frame frame) {
         if (!closed) {
-            socket.writeMessage(socket.channelHandlerContext()
-                    .alloc()
-                    .directBuffer(Frame.HEADER_BYTES + frame.body().length)
-                    .writeInt(frame.body().length)
-                    .writeByte(frame.kind().ordinal())
-                    .writeByte(frame.topic().ordinal())
-                    .writeInt(frame.call())
-                    .writeBytes(frame.body()));
+            writer.write(frame);
         }
     }
 
@@ -109,6 +103,7 @@ final class Connection {
     void close() {
         if (!closed) {
             closed = true;
+            writer.dropUnsent();
             // Past every handler, since that of TLS would go on flushing for 3 s.
             ChannelHandlerContext first =
                     socket.channelHandlerContext().pipeline().firstContext();

@@ -2,6 +2,7 @@ package io.tailwatch.transport.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -37,7 +38,7 @@ class ConnectionTest implements Connection.Listener {
             var staysOpen = new CompletableFuture<Boolean>();
             socket.channelHandlerContext().executor().execute(() -> {
                 var connection = new Connection(vertx, socket, Hello.of(config, "graph", 0), new Founding(null), this);
-                connection.send(Frame.note(Frame.Kind.BEAT, new byte[32 << 20]));
+                socket.writeMessage(Unpooled.wrappedBuffer(new byte[32 << 20]));
                 connection.close();
                 staysOpen.complete(socket.channelHandlerContext().channel().isOpen());
             });
