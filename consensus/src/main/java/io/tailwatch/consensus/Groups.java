@@ -66,10 +66,10 @@ public interface Groups {
         return of(shard, 0);
     }
 
-    /** The control group and each shard's newest. No other counts for readiness, problems or draining. */
-    default IntStream current(int shards) {
+    /** The control group and each current shard's newest. No other counts for readiness, problems or draining. */
+    default IntStream current(int foundingShards) {
         return IntStream.concat(
-                IntStream.of(CONTROL), IntStream.range(0, shards).map(this::newestOf));
+                IntStream.of(CONTROL), IntStream.range(0, foundingShards).map(this::newestOf));
     }
 
     /** The best guess at a group's leader, known on every server. */

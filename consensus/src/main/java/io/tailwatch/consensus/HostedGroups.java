@@ -24,12 +24,12 @@ public interface HostedGroups extends Groups {
 
     /**
      * Tells which groups of shards the control log keeps, which every server must do at each change. A group that is older
-     * than the oldest of its shard is closed and its files are deleted. One that is newer than these is left alone. Never
+     * than the oldest of its shard, or whose shard is forgotten, is closed and its files are deleted. One that is newer than these is left alone. Never
      * waits.
      *
      * @param foundersByGroup the only runs that may begin each group empty; none for generation 0
      */
-    default void host(Map<Integer, List<Run>> foundersByGroup) {}
+    default void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup) {}
 
     /**
      * Makes this server agree to found the cluster, if it was running at that time.
@@ -48,6 +48,11 @@ public interface HostedGroups extends Groups {
 
     /** Runs for the shard's next generation, first those on the servers where its replicas belong. */
     default List<Run> foundersFor(int shard) {
+        return List.of();
+    }
+
+    /** The same for each of so many new shards. */
+    default List<List<Run>> foundersOfNewShards(int count) {
         return List.of();
     }
 

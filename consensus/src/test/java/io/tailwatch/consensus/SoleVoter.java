@@ -57,7 +57,7 @@ public final class SoleVoter implements HostedGroups {
     }
 
     @Override
-    public void host(Map<Integer, List<Run>> foundersByGroup) {
+    public void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup) {
         if (groups > 0) {
             foundersByGroup.keySet().forEach(group -> machines.computeIfAbsent(group, newMachine::apply));
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.log.lease.Layouts;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.consensus.Run;
@@ -47,6 +48,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Suspend.class),
     @JsonSubTypes.Type(Command.Resume.class),
     @JsonSubTypes.Type(Command.Renew.class),
+    @JsonSubTypes.Type(Command.BeginResharding.class),
+    @JsonSubTypes.Type(Command.AbandonResharding.class),
+    @JsonSubTypes.Type(Command.CutOver.class),
+    @JsonSubTypes.Type(Command.SettleCopy.class),
     @JsonSubTypes.Type(Command.Limit.class),
     @JsonSubTypes.Type(Command.Confirm.class),
     @JsonSubTypes.Type(Command.Yield.class),
@@ -280,6 +285,20 @@ public sealed interface Command {
 
     /** Names the successor of a suspended generation. */
     record Renew(int shard, int generation, List<Run> founders) implements Command {}
+
+    /** A step of {@link Layouts}. The new layout is named by its first shard. */
+    sealed interface OfResharding extends Command {}
+
+    /** Founds a new layout, with these founders for each of its shards. */
+    record BeginResharding(int foundingShards, int firstShard, List<List<Run>> founders) implements OfResharding {}
+
+    record AbandonResharding(int firstShard) implements OfResharding {}
+
+    /** Gives it the ticks after the lease, of which so many are unused. */
+    record CutOver(int firstShard, int unusedTicks) implements OfResharding {}
+
+    /** Says that each of its shards has every copy, or else lets them go on without. */
+    record SettleCopy(int firstShard, boolean whole) implements OfResharding {}
 
     /** Offers all ticks from this one on to a standby. The entry that fixes the tick before it hands over, or drops it. */
     record Limit(long tick, String successor, List<String> urls) implements Command {}

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
@@ -78,6 +79,7 @@ final class Transition {
             case Command.Resume(int shard, int generation) -> change(shard, line -> line.resuming(generation));
             case Command.Renew(int shard, int generation, var founders) ->
                 change(shard, line -> line.renewing(generation, founders, draft.fixedThrough()));
+            case Command.OfResharding step -> draft.clusterState = draft.clusterState.with(resharding(step));
             case Command.Limit(long tick, String successor, var urls) ->
                 change(tenure().limiting(tick, successor, urls, draft.fixedThrough()));
             case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
@@ -134,6 +136,21 @@ final class Transition {
     private void change(int shard, UnaryOperator<ShardLine> step) {
         draft.clusterState =
                 draft.clusterState.with(draft.clusterState.generations().changing(shard, step));
+    }
+
+    /** A layout and another cluster are never both about to take over. */
+    private Generations resharding(Command.OfResharding step) {
+        Generations now = draft.clusterState.generations();
+        long fixed = draft.fixedThrough();
+        boolean mayChange = !draft.manual && tenure().isSteady();
+        return switch (step) {
+            case Command.BeginResharding(int founding, int firstShard, var founders) ->
+                mayChange ? now.beginningToReshard(founding, firstShard, founders, fixed) : now;
+            case Command.AbandonResharding(int firstShard) -> now.abandoning(firstShard, fixed);
+            case Command.CutOver(int firstShard, int unusedTicks) ->
+                mayChange ? now.cuttingOver(firstShard, fixed, unusedTicks) : now;
+            case Command.SettleCopy(int firstShard, boolean whole) -> now.settling(firstShard, whole, fixed);
+        };
     }
 
     private Membership members() {

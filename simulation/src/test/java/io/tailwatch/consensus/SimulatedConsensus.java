@@ -63,6 +63,11 @@ public final class SimulatedConsensus {
                 .orElseThrow();
     }
 
+    /** As that server, which runs, would choose them. */
+    public List<List<Run>> foundersOfNewShards(int server, int count) {
+        return servers.get(server).foundersOfNewShards(count);
+    }
+
     /** Whether so many of its founders have ended without beginning it that the group can never elect. */
     public boolean cannotBegin(int group, List<Run> founders) {
         SimulatedGroup named = groups.get(group);

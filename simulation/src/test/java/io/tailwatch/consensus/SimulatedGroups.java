@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.stream.IntStream;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
@@ -41,6 +42,7 @@ final class SimulatedGroups implements HostedGroups {
     private final Set<Integer> hosted = new TreeSet<>();
 
     private Map<Integer, List<Run>> named = Map.of();
+    private KeptShards namedShards;
     private IntFunction<Machine> newMachine;
 
     SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness, Seams seams) {
@@ -59,7 +61,7 @@ final class SimulatedGroups implements HostedGroups {
     public void start(IntFunction<Machine> newMachine) {
         this.newMachine = newMachine;
         for (SimulatedGroup group : consensus.groups.values()) {
-            if (Groups.generationOf(group.number) == 0 || group.hasFilesAt(id())) {
+            if (Groups.generationOf(group.number) == 0 || (group.hasFilesAt(id()) && !wanted(group.number).isEmpty())) {
                 hosted.add(group.number);
                 group.reopen(this);
             }
@@ -72,29 +74,44 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
-    public void host(Map<Integer, List<Run>> foundersByGroup) {
-        if (!foundersByGroup.equals(named)) {
+    public void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup) {
+        if (!foundersByGroup.equals(named) || !shards.equals(namedShards)) {
+            namedShards = shards;
             named = foundersByGroup;
             thread.later(jvm.world.between(0.1, 20), this::hostNamed);
         }
     }
 
     private void hostNamed() {
-        directory.keep(named, runs.own());
+        directory.keep(namedShards, named, runs.own());
+        placement.keep(directory.kept().shards());
         named.forEach((number, founders) -> {
             List<Integer> servers = founders.stream().map(Run::server).toList();
             SimulatedGroup group = consensus.groups.computeIfAbsent(
                     number, _ -> new SimulatedGroup(consensus, number, servers, SimulatedReplica.EMPTY));
-            if (!directory.kept().isForgotten(number) && hosted.add(number) && founders.contains(runs.own())) {
-                group.begin(this);
+            if (!directory.kept().isForgotten(number) && hosted.add(number)) {
+                if (founders.contains(runs.own())) {
+                    group.begin(this);
+                } else if (group.hasFilesAt(id())) {
+                    group.reopen(this);
+                }
             }
         });
-        for (int number : List.copyOf(hosted)) {
-            if (directory.kept().isForgotten(number)) {
-                hosted.remove(number);
-                consensus.groups.get(number).forgetAt(this);
+        consensus.groups.forEach((number, group) -> {
+            if (directory.kept().isForgotten(number) && (hosted.remove(number) || group.hasFilesAt(id()))) {
+                group.forgetAt(this);
             }
-        }
+        });
+    }
+
+    @Override
+    public IntStream current(int foundingShards) {
+        return directory.kept().current().stream().mapToInt(Integer::intValue);
+    }
+
+    @Override
+    public List<List<Run>> foundersOfNewShards(int count) {
+        return placement.foundersOfNewShards(count, runs::idOf);
     }
 
     @Override

@@ -63,7 +63,7 @@ class SeedsTest {
         System.out.println(sweep(System.getProperty("seeds"), kind).size() + " failed");
     }
 
-    private static List<Long> sweep(String seeds, LongFunction<Scenario> kind) {
+    static List<Long> sweep(String seeds, LongFunction<Scenario> kind) {
         return Arrays.stream(parse(seeds))
                 .parallel()
                 .mapToObj(seed -> Simulation.run(kind.apply(seed)))

@@ -1,5 +1,6 @@
 package io.tailwatch.tools;
 
+import io.tailwatch.log.ShardCount;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
@@ -38,11 +39,7 @@ public record ClusterSettings(
     public static final int DEFAULT_WINDOW = 60;
     public static final int MAX_WINDOW = 3600;
     public static final int DEFAULT_PORT = 7400;
-    /** A cluster that starts small can spread its log over this many shards' replicas as it grows. */
-    private static final int LEAST_DEFAULT_SHARDS = 5;
 
-    private static final int MOST_SERVERS_THAT_ALL_LEAD = 24;
-    private static final int LEAST_SHARDS_OF_A_LARGE_CLUSTER = 12;
     private static final int MAX_SERVERS = 1000;
 
     /** Servers look at the clock and at each other every 20 to 50 ms, so a shorter tick is over before its work begins. */
@@ -106,14 +103,8 @@ public record ClusterSettings(
                 servers, port, clock, few, window, tickMillis, closeDelayMillis, partition, zones, replicas);
     }
 
-    /**
-     * Each shard costs syncs, and a call from every server in every round and tick. So there are only enough to give
-     * each server an equal share: of the leaders too, or in a large cluster of the replicas alone.
-     */
     private int defaultShards(int servers) {
-        return servers <= MOST_SERVERS_THAT_ALL_LEAD
-                ? servers * Math.ceilDiv(LEAST_DEFAULT_SHARDS, servers)
-                : servers * Math.ceilDiv(LEAST_SHARDS_OF_A_LARGE_CLUSTER * replicaCount(), servers) / replicaCount();
+        return ShardCount.forServers(servers, replicaCount());
     }
 
     private int replicaCount() {

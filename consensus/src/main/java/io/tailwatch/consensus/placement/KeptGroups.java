@@ -1,78 +1,85 @@
 package io.tailwatch.consensus.placement;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.KeptShards;
+import io.tailwatch.consensus.ShardRange;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The generations that the control log keeps, as far as this server has heard. Immutable.
+ * The shards and generations that the control log keeps, as far as this server has heard. Immutable.
  *
- * @param spans by shard
+ * @param spans by shard, but for those that have not been named
  */
-public record KeptGroups(List<Span> spans) {
+public record KeptGroups(KeptShards shards, Map<Integer, Span> spans) {
     record Span(int oldest, int newest) {
-        Span with(int generation) {
-            return new Span(Math.min(oldest, generation), Math.max(newest, generation));
+        static final Span FOUNDING = new Span(0, 0);
+
+        Span with(Span other) {
+            return new Span(Math.min(oldest, other.oldest), Math.max(newest, other.newest));
+        }
+
+        Span raisedTo(Span other) {
+            return new Span(Math.max(oldest, other.oldest), Math.max(newest, other.newest));
         }
     }
 
     static KeptGroups atFounding(int shards) {
-        return new KeptGroups(
-                IntStream.range(0, shards).mapToObj(_ -> new Span(0, 0)).toList());
+        return new KeptGroups(KeptShards.atFounding(shards), Map.of());
     }
 
-    /** Neither end of a span ever falls, so no news that comes late brings a group back. */
-    KeptGroups after(Collection<Integer> named) {
-        Span[] heard = new Span[spans.size()];
+    /** Neither the version nor either end of a span ever falls, so no news that comes late brings a group back. */
+    KeptGroups after(KeptShards namedShards, Collection<Integer> named) {
+        Map<Integer, Span> heard = new HashMap<>();
         for (int group : named) {
-            int shard = Groups.shardOf(group);
             int generation = Groups.generationOf(group);
-            heard[shard] = heard[shard] == null ? new Span(generation, generation) : heard[shard].with(generation);
+            heard.merge(Groups.shardOf(group), new Span(generation, generation), Span::with);
         }
-        return new KeptGroups(IntStream.range(0, spans.size())
-                .mapToObj(shard -> heard[shard] == null
-                        ? spans.get(shard)
-                        : new Span(
-                                Math.max(spans.get(shard).oldest(), heard[shard].oldest()),
-                                Math.max(spans.get(shard).newest(), heard[shard].newest())))
-                .toList());
+        spans.forEach((shard, span) -> heard.merge(shard, span, Span::raisedTo));
+        return new KeptGroups(namedShards.version() > shards.version() ? namedShards : shards, Map.copyOf(heard));
     }
 
     public int newestOf(int shard) {
-        return Groups.of(shard, spans.get(shard).newest());
+        return Groups.of(shard, spanOf(shard).newest());
     }
 
-    /** The control group, and each shard's newest. */
+    /** The control group, and each current shard's newest. */
     public List<Integer> current() {
-        return Stream.concat(
-                        Stream.of(Groups.CONTROL),
-                        IntStream.range(0, spans.size()).mapToObj(this::newestOf))
-                .toList();
+        return withControl(
+                shards.current().stream().flatMapToInt(ShardRange::shards).map(this::newestOf));
     }
 
-    /** The same with the generations before those. */
+    /** The same with the shards and generations before those. */
     List<Integer> all() {
-        Stream<Integer> ofShards = IntStream.range(0, spans.size())
-                .flatMap(shard -> IntStream.rangeClosed(
-                                spans.get(shard).oldest(), spans.get(shard).newest())
-                        .map(generation -> Groups.of(shard, generation)))
-                .boxed();
-        return Stream.concat(Stream.of(Groups.CONTROL), ofShards).toList();
+        return withControl(shards.all()
+                .flatMapToInt(ShardRange::shards)
+                .flatMap(shard -> IntStream.rangeClosed(spanOf(shard).oldest(), spanOf(shard).newest())
+                        .map(generation -> Groups.of(shard, generation))));
+    }
+
+    private static List<Integer> withControl(IntStream groups) {
+        return Stream.concat(Stream.of(Groups.CONTROL), groups.boxed()).toList();
     }
 
     public boolean isSucceeded(int group) {
+        int shard = Groups.shardOf(group);
         return group != Groups.CONTROL
-                && Groups.generationOf(group) < spanOf(group).newest();
+                && (Groups.generationOf(group) < spanOf(shard).newest()
+                        || shards.succeeded().stream().anyMatch(range -> range.has(shard)));
     }
 
     public boolean isForgotten(int group) {
+        int shard = Groups.shardOf(group);
         return group != Groups.CONTROL
-                && Groups.generationOf(group) < spanOf(group).oldest();
+                && (Groups.generationOf(group) < spanOf(shard).oldest()
+                        || (shard < shards.next() && !shards.has(shard)));
     }
 
-    private Span spanOf(int group) {
-        return spans.get(Groups.shardOf(group));
+    private Span spanOf(int shard) {
+        return spans.getOrDefault(shard, Span.FOUNDING);
     }
 }

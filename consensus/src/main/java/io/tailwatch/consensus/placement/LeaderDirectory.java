@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.placement;
 
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Run;
@@ -69,14 +70,14 @@ public final class LeaderDirectory {
     }
 
     /** See {@link HostedGroups#host}. */
-    public void keep(Map<Integer, List<Run>> foundersByGroup, Run self) {
+    public void keep(KeptShards shards, Map<Integer, List<Run>> foundersByGroup, Run self) {
         foundersByGroup.forEach((group, founders) -> {
             assumed.putIfAbsent(group, founders.stream().map(Run::server).toList());
             if (founders.contains(self)) {
                 caughtUp.add(group);
             }
         });
-        kept = kept.after(foundersByGroup.keySet());
+        kept = kept.after(shards, foundersByGroup.keySet());
         Stream.of(groups.keySet(), assumed.keySet(), caughtUp).forEach(known -> known.removeIf(kept::isForgotten));
     }
 

@@ -1,5 +1,9 @@
 package io.tailwatch.consensus.placement;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import io.tailwatch.consensus.ShardRange;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Run;
@@ -32,8 +36,7 @@ public final class TargetPlacement {
     /** For so long after it came up, a server may be taking back a voter slot that it has lost. */
     private static final int RETURNING_MILLIS = 60_000;
 
-    private final int shards;
-    private final ClusterConfig config;
+        private final ClusterConfig config;
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
@@ -46,7 +49,11 @@ public final class TargetPlacement {
     private volatile Set<Integer> retiring = Set.of();
     private volatile Set<Integer> withoutRegion = Set.of();
     private volatile Set<Integer> countedOn = Set.of();
-    private volatile List<List<Integer>> groups;
+    private volatile KeptShards shards;
+    private volatile Available placedOn;
+
+    /** By the group of generation 0. A forgotten shard keeps its last. */
+    private final Map<Integer, List<Integer>> groups = new ConcurrentHashMap<>();
 
     /** The count that {@link #groups} were placed for. */
     private volatile int replicas;
@@ -59,9 +66,27 @@ public final class TargetPlacement {
         this.config = config;
         this.liveness = liveness;
         this.replaceAfter = replaceAfter;
-        shards = config.shards();
+        shards = KeptShards.atFounding(config.shards());
         replicas = config.shardReplicas();
-        groups = founding(config);
+        placedOn = new Available(config.members().stream().map(Member::id).sorted().toList(), List.of());
+        List<List<Integer>> founding = founding(config);
+        IntStream.range(0, founding.size()).forEach(group -> groups.put(group, founding.get(group)));
+    }
+
+    /** New shards have their places once this returns. On the thread that refreshes. */
+    public void keep(KeptShards kept) {
+        kept.all().filter(range -> !shards.has(range.first())).forEach(this::placeShards);
+        shards = kept;
+    }
+
+    private void placeShards(ShardRange range) {
+        List<List<Integer>> placed = placesOf(range.count());
+        range.shards().forEach(shard -> groups.put(Groups.of(shard, 0), placed.get(shard - range.first())));
+    }
+
+    private List<List<Integer>> placesOf(int count) {
+        Available on = placedOn;
+        return Placement.of(count, replicas, on.up(), on.down(), Zones.of(liveness.members())).subList(1, 1 + count);
     }
 
     public static List<List<Integer>> founding(ClusterConfig config) {
@@ -82,7 +107,7 @@ public final class TargetPlacement {
     /** Whether a server that leads so many shards should give one to another. Every change of leader costs a little, so few do. */
     public boolean wantsLeadMoved(long leads, int to) {
         Map<Integer, Long> wanted =
-                groups.stream().skip(1).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
+                shards.current().stream().flatMapToInt(ShardRange::shards).mapToObj(shard -> of(Groups.of(shard, 0))).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
         return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
@@ -93,12 +118,21 @@ public final class TargetPlacement {
 
     /** The servers that should hold the group, with its leader first. All generations of a shard have the same. */
     public List<Integer> of(int group) {
-        return groups.get(group == Groups.CONTROL ? 0 : 1 + Groups.shardOf(group));
+        return groups.getOrDefault(group == Groups.CONTROL ? group : Groups.of(Groups.shardOf(group), 0), List.of());
     }
 
     /** See {@link HostedGroups#foundersFor}. Servers that stand in come from other zones if they can, and differ by shard. */
     public List<Run> foundersFor(int shard, IntFunction<OptionalLong> runOf) {
-        List<Integer> wanted = of(Groups.of(shard, 0));
+        return founders(shard, of(Groups.of(shard, 0)), runOf);
+    }
+
+    /** See {@link HostedGroups#foundersOfNewShards}. */
+    public List<List<Run>> foundersOfNewShards(int count, IntFunction<OptionalLong> runOf) {
+        List<List<Integer>> placed = placesOf(count);
+        return IntStream.range(0, count).mapToObj(index -> founders(index, placed.get(index), runOf)).toList();
+    }
+
+    private List<Run> founders(int shard, List<Integer> wanted, IntFunction<OptionalLong> runOf) {
         List<Run> able = new ArrayList<>();
         for (Member member : liveness.members()) {
             runOf.apply(member.id()).ifPresent(id -> able.add(new Run(member.id(), id)));
@@ -162,7 +196,7 @@ public final class TargetPlacement {
     /** Whether a group with these voters is to gain or lose one. It may, until new zones or replicas have been taken in. */
     public boolean moves(int group, List<Integer> voters) {
         return !placedFor.contains(Zones.of(liveness.members()))
-                || replicas != liveness.memberList().shardReplicas(config)
+                || !placedFor.contains(liveness.memberList().shardReplicas(config))
                 || voters.size() > of(group).size()
                 || of(group).stream().anyMatch(server -> !voters.contains(server) && liveness.isUp(server));
     }
@@ -199,14 +233,14 @@ public final class TargetPlacement {
         Zones zones = Zones.of(list.members());
         List<Object> placeFor = List.of(forShards, forControl, zones, count);
         if (!forControl.up().isEmpty() && !placedFor.equals(placeFor)) {
-            List<List<Integer>> placed =
-                    new ArrayList<>(Placement.of(shards, count, forShards.up(), forShards.down(), zones));
-            placed.set(
+            replicas = count;
+            placedOn = forShards;
+            shards.all().forEach(this::placeShards);
+            groups.put(
                     Groups.CONTROL,
                     Placement.of(0, count, forControl.up(), forControl.down(), zones)
                             .getFirst());
-            groups = placed;
-            replicas = count;
+            
             countedOn = Set.copyOf(forShards.up());
             placedFor = placeFor;
         }

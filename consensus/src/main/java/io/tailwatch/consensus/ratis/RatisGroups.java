@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
@@ -58,6 +59,8 @@ import org.slf4j.LoggerFactory;
 
 /** The cluster's groups on Apache Ratis. docs/replication.md describes how they are placed, trusted and repaired. */
 public final class RatisGroups implements HostedGroups, AutoCloseable {
+    private record Named(KeptShards shards, Map<Integer, List<Run>> founders) {}
+
     interface Chore {
         void run() throws IOException;
     }
@@ -89,8 +92,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final Map<String, String> failingChores = new ConcurrentHashMap<>();
     private final Map<Integer, Group> groups = new ConcurrentSkipListMap<>();
     private volatile @Nullable IntFunction<Machine> newMachine;
-    private volatile Map<Integer, List<Run>> named = Map.of();
-    private Map<Integer, List<Run>> hosted = Map.of();
+    private volatile @Nullable Named named;
+    private @Nullable Named hosted;
     private final AtomicBoolean pokeDue = new AtomicBoolean();
     private final AtomicBoolean recordDue = new AtomicBoolean();
     private volatile long controlLedAt = LocalServer.millis();
@@ -183,8 +186,6 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     public void start(IntFunction<Machine> newMachine) {
         this.newMachine = newMachine;
         Stream.concat(directory.kept().current().stream(), foundAtStart.stream())
-                .filter(number -> number == Groups.CONTROL
-                        || Groups.shardOf(number) < local.config().shards())
                 .forEach(number -> groups.computeIfAbsent(number, this::newGroup));
         peers.serve(Topic.REPLICAS, this::handle);
         peers.serve(Topic.REPLICA_SEEDS, this::handle);
@@ -207,9 +208,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
-    public void host(Map<Integer, List<Run>> foundersByGroup) {
-        if (!foundersByGroup.equals(named)) {
-            named = Map.copyOf(foundersByGroup);
+    public void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup) {
+        var now = new Named(shards, Map.copyOf(foundersByGroup));
+        if (!now.equals(named)) {
+            named = now;
             if (newMachine != null) {
                 pokeSoon();
             }
@@ -219,6 +221,16 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public int newestOf(int shard) {
         return directory.kept().newestOf(shard);
+    }
+
+    @Override
+    public IntStream current(int foundingShards) {
+        return directory.kept().current().stream().mapToInt(Integer::intValue);
+    }
+
+    @Override
+    public List<List<Run>> foundersOfNewShards(int count) {
+        return placement.foundersOfNewShards(count, runs::idOf);
     }
 
     @Override
@@ -424,13 +436,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     /** A group is made once in a run, and is begun before any request can reach it. */
     private void hostNamed() {
-        Map<Integer, List<Run>> now = named;
-        if (now.equals(hosted)) {
+        Named now = named;
+        if (now == null || now.equals(hosted)) {
             return;
         }
         hosted = now;
-        directory.keep(now, runs.own());
-        now.forEach((number, founders) -> {
+        directory.keep(now.shards, now.founders, runs.own());
+        placement.keep(directory.kept().shards());
+        now.founders.forEach((number, founders) -> {
             if (!directory.kept().isForgotten(number) && !groups.containsKey(number)) {
                 Group group = newGroup(number);
                 if (founders.contains(runs.own())) {
@@ -477,9 +490,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         // An idle replica answers on a disk that cannot be written, but only until the next vote.
         boolean unfit = Messenger.kind(request) == Messenger.Kind.ROLL_CALL && !hasWorkingDisk();
         Group group = groups.get(Messenger.group(request));
-        return group != null && heeded && !unfit && takesPart()
+        return group != null && isPlaced(Messenger.group(request)) && heeded && !unfit && takesPart()
                 ? group.handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
+    }
+
+    /** A shard whose files are here may not yet be in this server's view. Its log is read meanwhile. */
+    private boolean isPlaced(int group) {
+        return !placement.of(group).isEmpty();
     }
 
     private boolean takesPart() {
@@ -497,7 +515,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         }
         if (takesPart()) {
             placement.refresh(LocalServer.millis());
-            groups.values().forEach(Group::poke);
+            groups.forEach((number, group) -> {
+                if (isPlaced(number)) {
+                    group.poke();
+                }
+            });
         }
         List<Integer> replaying = groups.entrySet().stream()
                 .filter(group -> group.getValue().isReplaying()

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import io.tailwatch.consensus.KeptShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.LogPlace;
@@ -275,7 +276,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Tells these servers which groups the control log keeps. */
     void host(Map<Integer, List<Run>> foundersByGroup, int... servers) {
-        Arrays.stream(servers).forEach(server -> get(server).host(foundersByGroup));
+        Arrays.stream(servers).forEach(server -> get(server).host(KeptShards.atFounding(config.shards()), foundersByGroup));
     }
 
     List<Run> runsOf(int... servers) {

@@ -66,17 +66,19 @@ final class Renewals {
             silences.clear();
         }
         watchedAt = nanos;
-        for (int shard = 0; shard < shards; shard++) {
-            observe(shard, state.generations().newestGroup(shard), nanos);
-        }
+        lastingShards(state).forEach(shard -> observe(shard, state.generations().newestGroup(shard), nanos));
     }
 
     /** The commands that are due. The manual clock has no lease, and waits for its shards. */
     List<Command> next(ClusterState state, long nanos) {
-        return IntStream.range(0, schedule.manual() ? 0 : shards)
+        return (schedule.manual() ? IntStream.empty() : lastingShards(state))
                 .mapToObj(shard -> next(state, shard, nanos))
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    private IntStream lastingShards(ClusterState state) {
+        return state.generations().layouts(shards).lasting().shards();
     }
 
     private Optional<Command> next(ClusterState state, int shard, long nanos) {
@@ -89,7 +91,7 @@ final class Renewals {
         }
         if (!line.isSuspended()) {
             boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() && boundsAllThatWasTaken(state);
-            return isDue ? Optional.of(new Command.Suspend(shard, generation, unusedTicks(state))) : Optional.empty();
+            return isDue ? Optional.of(new Command.Suspend(shard, generation, unusedTicks(state, schedule))) : Optional.empty();
         }
         if (nanos - silence.stuckSince < RENEW_AFTER.toNanos() || tickIn(HEAD_START) <= line.leaseEnd()) {
             return Optional.empty();
@@ -112,7 +114,7 @@ final class Renewals {
     }
 
     /** A standby's copies use the whole lease, so every view that let it copy must lie that far back. */
-    private int unusedTicks(ClusterState state) {
+    static int unusedTicks(ClusterState state, Schedule schedule) {
         return state.fixedThrough() - Lease.TICKS >= state.tenure().firstTick()
                 ? Lease.TICKS - TickClock.leasedTicks(schedule)
                 : 0;

@@ -1,5 +1,6 @@
 package io.tailwatch.log.lease;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tailwatch.model.Schedule;
@@ -119,6 +120,12 @@ public record Tenure(
     /** Whether some of the other cluster's ticks are still to come. */
     public boolean copies() {
         return copy != null && copy.through() < firstTick - 1;
+    }
+
+    /** Whether it owns all ticks that are to come, and has all that it will get of the earlier ones. */
+    @JsonIgnore
+    public boolean isSteady() {
+        return role == Role.OWNING && limit == null && !copies();
     }
 
     /** Whether it has taken over, and still lacks its predecessor's last ticks. */

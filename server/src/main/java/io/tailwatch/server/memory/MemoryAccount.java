@@ -1,5 +1,6 @@
 package io.tailwatch.server.memory;
 
+import java.util.function.BiFunction;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -39,6 +40,8 @@ public final class MemoryAccount {
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
+    private static final int GROWTH_DIVISOR = 20;
+
     static final int USUAL_K = 10;
 
     /** A region takes its room some thousands of paths at a time, and a smaller heap would be all overhead. */
@@ -53,8 +56,10 @@ public final class MemoryAccount {
     private final long heapBytes;
     private volatile Limits limits;
 
-    /** The latest load, divided for so many replicas. */
-    private volatile IntFunction<Limits> limitsWith;
+    /** The latest load, divided for so many replicas and those layouts' counts of shards. */
+    private volatile BiFunction<Integer, List<Integer>, Limits> limitsWith;
+
+    private volatile List<Integer> layouts;
 
     private volatile boolean refused;
     private long refusingUntilMillis;
@@ -64,8 +69,9 @@ public final class MemoryAccount {
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limitsWith = count -> divide(0, 0, 0, false, QueryLoad.NONE, Set.of(), count);
-        limits = limitsWith.apply(replicas());
+        layouts = List.of(config.shards());
+        limitsWith = (count, shards) -> divide(0, 0, 0, false, QueryLoad.NONE, Set.of(), count, shards);
+        limits = limitsWith.apply(replicas(), layouts);
     }
 
     /** Refuses a heap in which a server could not even start. */
@@ -81,7 +87,7 @@ public final class MemoryAccount {
     /**
      * Tells the other servers what this one holds, and divides the heap again. From one thread, a few times a second.
      *
-     * @param fullestShard the most vehicles in a replica here
+     * @param fullestShard the most vehicles in a replica here, were it one of the founding shards
      * @param liveliestShard the most live ones
      * @param roomOfNames the most vehicles whose room a replica's names take
      * @param retiring servers whose heaps no longer count
@@ -102,8 +108,19 @@ public final class MemoryAccount {
                         .unsigned(refusing ? 1 : 0)
                         .unsigned(rounded(roomOfNames))
                         .toArray());
-        limitsWith = count -> divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count);
-        limits = limitsWith.apply(replicas());
+        limitsWith = (count, shards) -> divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count, shards);
+        limits = limitsWith.apply(replicas(), layouts);
+    }
+
+    /** Takes the count of shards of each layout that is kept, for the next update. */
+    public void holdLayouts(List<Integer> shards) {
+        layouts = shards;
+    }
+
+    /** Whether the load could still grow a little while the log was held in so many more shards as well. */
+    public boolean hasRoomForLayout(int shards) {
+        Headroom then = limitsWith.apply(replicas(), List.of(layouts.getFirst(), shards)).headroom();
+        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
     }
 
     private int replicas() {
@@ -112,7 +129,7 @@ public final class MemoryAccount {
 
     /** Why the present load allows no change to so many. More of them take more heap, and plan for more lost servers. */
     public Optional<String> objectionToReplicas(int count) {
-        Headroom then = limitsWith.apply(count).headroom();
+        Headroom then = limitsWith.apply(count, layouts).headroom();
         return count > replicas() && (then.roomForVehicles() == 0 || then.roomForQueries() == 0)
                 ? Optional.of(
                         "with %d replicas the heaps would be full with the present %d vehicles and %d queries: add servers first"
@@ -140,8 +157,7 @@ public final class MemoryAccount {
             long ownRoomOfNames,
             boolean refusingHere,
             QueryLoad queries,
-            Set<Integer> retiring,
-            int replicas) {
+            Set<Integer> retiring, int replicas, List<Integer> shards) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         long liveliestShard = ownLiveliestShard;
@@ -168,7 +184,7 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(
-                counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), edges);
+                counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), shards, edges);
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()
@@ -235,7 +251,7 @@ public final class MemoryAccount {
         return Math.max(0, usable - (double) footprint.emptyTicksBytes());
     }
 
-    /** The vehicles that one shard may hold. */
+    /** The vehicles that one of the founding shards may hold. */
     public long shardVehicles() {
         return limits.shardVehicles();
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.log.Slice;
 import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
@@ -35,6 +36,11 @@ public final class Exports {
 
     /** Every position that was ever accepted must be in each read of its shard and tick. */
     public void check(List<Event> history, CheckFindings findings) {
+        readsByTick.forEach((tick, reads) -> reads.stream()
+                .filter(read -> read.vehicles.length
+                        > LongStream.of(read.vehicles).filter(new Slice(read.shard, shards)::holds).distinct().count())
+                .forEach(read -> findings.breach(
+                        Rule.UNEXPECTED, "server %d exported a vehicle of tick %d twice, or in another shard", read.server, tick)));
         for (Event event : history) {
             if (event instanceof Event.Sent sent) {
                 PositionBatch batch = PositionBatchCodec.decode(sent.batch());

@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.cluster;
 
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
@@ -43,11 +44,13 @@ public final class SimulatedCluster {
     private final Map<Integer, SimulatedServer> servers = new TreeMap<>();
     private final Set<Integer> dead = new TreeSet<>();
     private List<Integer> ids = List.of();
+    private Layouts layouts;
 
     public SimulatedCluster(World world, ClusterConfig config, Seams seams) {
         this.world = world;
         this.config = config;
         this.seams = seams;
+        layouts = Layouts.founding(config.shards());
         wires = new Wires(world);
         consensus = new SimulatedConsensus(world, wires, config);
         config.members().forEach(member -> add(member.id()));
@@ -103,6 +106,17 @@ public final class SimulatedCluster {
         dead.add(id);
     }
 
+    /** By the newest view that any server has had. */
+    public Layouts layouts() {
+        for (SimulatedServer server : servers.values()) {
+            if (server.running() != null) {
+                Layouts seen = server.running().core().control().view().clusterState().generations().resharded();
+                layouts = seen != null && seen.version() > layouts.version() ? seen : layouts;
+            }
+        }
+        return layouts;
+    }
+
     /** Tells who votes in the control group, and who is ready. */
     public void observe(Consumer<Event> history) {
         history.accept(new Event.Voters(consensus.votersOf(Groups.CONTROL), world.millis()));
@@ -130,7 +144,7 @@ public final class SimulatedCluster {
                                                 .stream()),
                         IntStream.concat(
                                         IntStream.of(Groups.CONTROL),
-                                        IntStream.range(0, config.shards()).map(consensus::newestOf))
+                                        layouts().lasting().shards().map(consensus::newestOf))
                                 .filter(group -> hasFreeVoterSlot(consensus.votersOf(group), working))
                                 .mapToObj(group -> Groups.name(group) + " has only " + consensus.votersOf(group)))
                 .findFirst();

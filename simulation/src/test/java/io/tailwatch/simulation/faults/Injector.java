@@ -92,6 +92,25 @@ public final class Injector {
         world.after(millis, during(cluster.ids(), () -> wires.mend(cut)));
     }
 
+    /** Lets none of the group's messages pass. */
+    public void silence(int group, double millis) {
+        if (!healed) {
+            world.trace("FAULT silence of %s for %.0f ms".formatted(Groups.name(group), millis));
+            Disturbance period = witness.disturbance("a silence", Disturbance.EVERY_SERVER);
+            Runnable undo = cluster.consensus.silence(group);
+            Runnable cure = () -> {
+                undo.run();
+                period.toMs = world.millis();
+            };
+            cures.add(cure);
+            world.after(millis, () -> {
+                if (cures.remove(cure)) {
+                    cure.run();
+                }
+            });
+        }
+    }
+
     public void loseMessages(double share, double millis) {
         witness.disturbance("losses", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;
         wires.lostShare = share;

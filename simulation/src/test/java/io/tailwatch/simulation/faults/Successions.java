@@ -1,5 +1,9 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Layouts;
+import io.tailwatch.log.Slice;
+import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.history.Event;
@@ -21,13 +25,19 @@ public final class Successions {
     /** A group that has worked for this long has been heard of, and has been asked for all that was in doubt. */
     private static final long SETTLED_MILLIS = 10_000;
 
+    private record Succeeded(Slice slice, long successorsFirst) {}
+
     private final Crew crew;
     private final SimulatedCluster cluster;
     private final Witness witness;
-    private final int[] newest;
+    /** By shard, but for those that have their first. */
+    private final Map<Integer, Integer> newest = new TreeMap<>();
 
-    /** The first tick of the successor of each group that is kept. */
-    private final Map<Integer, Long> succeeded = new TreeMap<>();
+    /** By group, of those that are kept. */
+    private final Map<Integer, Succeeded> succeeded = new TreeMap<>();
+
+    /** The first shard of the newest layout that has been settled. */
+    private int settled;
 
     /** By group. Its founders ended before they began it, which is a fault until it is succeeded in turn. */
     private final Map<Integer, Disturbance> neverBegun = new TreeMap<>();
@@ -38,7 +48,7 @@ public final class Successions {
         this.crew = crew;
         this.witness = witness;
         cluster = crew.cluster;
-        newest = new int[cluster.config.shards()];
+        
         crew.world.every(100, this::look);
     }
 
@@ -62,52 +72,81 @@ public final class Successions {
         for (SimulatedServer server : cluster.servers()) {
             if (server.running() != null) {
                 ClusterState state = server.running().core().control().view().clusterState();
-                state.generations().lines().forEach(this::follow);
+                follow(state.generations());
             }
         }
     }
 
-    private void follow(int shard, ShardLine line) {
-        for (Generation generation : line.generations()) {
-            if (generation.number() > newest[shard]) {
-                noteRenewal(Groups.of(shard, newest[shard]), generation);
-                newest[shard] = generation.number();
+    private void follow(Generations view) {
+        Layouts layouts = view.layouts(cluster.config.shards());
+        Layout last = layouts.lasting();
+        last.shards().forEach(shard -> follow(last, shard, view.of(shard)));
+        if (last.firstShard() > settled && !last.isCopying()) {
+            settled = last.firstShard();
+            noteResharding(view, layouts.oldest(), last);
+        }
+        for (int group : succeeded.keySet().stream().filter(view::hasForgotten).toList()) {
+            Succeeded forgotten = succeeded.remove(group);
+            if (isLost(group)) {
+                // The checker adds the two ticks by which a position may be early.
+                crew.record(new Event.WaitedOut(
+                        List.of(forgotten.slice.index()), forgotten.slice.of(), World.START_MILLIS, startOf(forgotten.successorsFirst - 3)));
             }
         }
-        int group = Groups.of(shard, newest[shard]);
-        if (line.newest().number() == newest[shard]
-                && newest[shard] > 0
+    }
+
+    private void noteResharding(Generations view, Layout old, Layout next) {
+        crew.world.trace(old + " is succeeded by " + next);
+        old.shards().forEach(shard -> succeeded.put(view.newestGroup(shard), new Succeeded(old.sliceOf(shard), next.firstTick())));
+        if (next.copy() == Layout.Copy.GIVEN_UP) {
+            requireACause("a copy was given up");
+            excuseResults(next.firstTick(), crew.tick() + 1);
+        }
+    }
+
+    private void follow(Layout layout, int shard, ShardLine line) {
+        int first = layout.firstShard() == 0 ? 0 : 1;
+        for (Generation generation : line.generations()) {
+            if (generation.number() > newest.getOrDefault(shard, first)) {
+                noteRenewal(Groups.of(shard, generation.number() - 1), layout.sliceOf(shard), generation);
+                newest.put(shard, generation.number());
+            }
+        }
+        int group = Groups.of(shard, line.newest().number());
+        if (newest.getOrDefault(shard, -1) == line.newest().number()
                 && cluster.consensus.cannotBegin(group, line.newest().founders())) {
             neverBegun.computeIfAbsent(group, _ -> witness.disturbance("lost founders", Disturbance.EVERY_SERVER));
         }
-        int forgotten = Groups.of(shard, line.generations().getFirst().number() - 1);
-        Long successorsFirst = succeeded.remove(forgotten);
-        if (successorsFirst != null && isLost(forgotten)) {
-            // The checker adds the two ticks by which a position may be early.
-            crew.record(new Event.WaitedOut(
-                    List.of(shard), newest.length, World.START_MILLIS, startOf(successorsFirst - 3)));
+        
+    }
+
+    private void noteRenewal(int old, Slice slice, Generation successor) {
+        crew.world.trace(Groups.name(old) + " is succeeded by " + successor);
+        succeeded.put(old, new Succeeded(slice, successor.firstTick()));
+        requireACause(Groups.name(old) + " was renewed");
+        if (neverBegun.containsKey(old)) {
+            neverBegun.remove(old).toMs = Math.max(crew.world.millis(), startOf(successor.firstTick()));
+        }
+        excuseResults(successor.firstTick(), successor.firstTick() + 1);
+    }
+
+    private void requireACause(String loss) {
+        long now = crew.world.millis();
+        if (witness.disturbances.stream().noneMatch(period -> !period.isOfResultsOnly && period.toMs + 3000 > now)) {
+            crew.record(new Event.Trouble(now, loss + " away from any fault"));
         }
     }
 
-    private void noteRenewal(int old, Generation successor) {
-        crew.world.trace(Groups.name(old) + " is succeeded by " + successor);
-        succeeded.put(old, successor.firstTick());
-        long now = crew.world.millis();
-        if (witness.disturbances.stream().noneMatch(period -> !period.isOfResultsOnly && period.toMs + 3000 > now)) {
-            crew.record(new Event.Trouble(now, Groups.name(old) + " was renewed away from any fault"));
-        }
-        if (neverBegun.containsKey(old)) {
-            neverBegun.remove(old).toMs = Math.max(now, startOf(successor.firstTick()));
-        }
-        var warming = new Disturbance("a renewal", Disturbance.EVERY_SERVER, startOf(successor.firstTick()));
+    private void excuseResults(long firstTick, long atLeastUntil) {
+        var warming = new Disturbance("a renewal", Disturbance.EVERY_SERVER, startOf(firstTick));
         warming.isOfResultsOnly = true;
         // A region spends the first tick on dropping the old generation's paths, even if the window is 1.
-        warming.toMs = startOf(successor.firstTick() + Math.max(1, 2L * cluster.config.window() - 2));
+        warming.toMs = startOf(Math.max(atLeastUntil, firstTick + 2L * cluster.config.window() - 2));
         witness.disturbances.add(warming);
         var ofTrails = new Disturbance("a renewal", Disturbance.EVERY_SERVER, warming.toMs);
         ofTrails.isOfResultsOnly = true;
         ofTrails.isOfTrailsOnly = true;
-        ofTrails.toMs = startOf(successor.firstTick() + 3L * cluster.config.window() - 2);
+        ofTrails.toMs = startOf(Math.max(atLeastUntil, firstTick + 3L * cluster.config.window() - 2));
         witness.disturbances.add(ofTrails);
         wholeFromMillis = Math.max(wholeFromMillis, ofTrails.toMs);
     }
