@@ -94,7 +94,7 @@ paths:
   /v1/log/shards/{shard}:
     get:
       operationId: readShard
-      summary: One shard's saved positions of each tick, as it is sealed. It ends after the cluster's last tick.
+      summary: One founding shard's saved positions of each tick, as it is sealed, also after resharding. It ends after the cluster's last tick.
       security: [{}, token: [export]]
       parameters:
         - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -1027,6 +1027,12 @@ components:
               replicas: {type: array, items: {type: integer}}
               generation: {type: integer}
               first_tick: {type: integer, format: int64, description: That of this generation.}
+        resharding:
+          title: Resharding
+          description: The new shards that the log is being copied into, and their first tick once that is decided.
+          type: [object, 'null']
+          additionalProperties: true
+          properties: {shards: {type: integer}, first_tick: {type: [integer, 'null'], format: int64}}
         map:
           title: RegionMap
           type: [object, 'null']

@@ -139,7 +139,7 @@ final class StatusCommand implements Callable<Integer> {
     private static void printSummary(JsonNode status, long leaderless) {
         JsonNode leader = status.path("control_leader");
         System.out.printf(
-                "As server %s sees it: %s clock, ticks of %s ms, window %s, control leader %s, %d shards (%d without a leader)%s%n",
+                "As server %s sees it: %s clock, ticks of %s ms, window %s, control leader %s, %d shards (%d without a leader%s)%s%n",
                 status.path("server").asText(),
                 status.path("clock").asText(),
                 status.path("tick_ms").asText(),
@@ -147,6 +147,7 @@ final class StatusCommand implements Callable<Integer> {
                 isServer(leader) ? leader.asText() : "none",
                 status.path("shards").size(),
                 leaderless,
+                status.path("resharding").isObject() ? "; being copied into " + status.at("/resharding/shards") : "",
                 status.has("replicas") ? ", " + status.path("replicas") + " replicas wanted" : "");
         tenureOf(status).ifPresent(System.out::println);
         JsonNode headroom = status.path("headroom");

@@ -72,10 +72,16 @@ final class ServerGauges {
                         .count());
         gauges.add(
                 "shards.renewals",
-                "New generations that shards have been given since the cluster was founded",
+                "New generations that the present shards have been given",
+                // Only the founding shards, whose numbers begin at 0, have a generation 0.
                 now -> now.shards().stream()
-                        .mapToInt(ServerStatus.Shard::generation)
+                        .mapToInt(shard -> shard.generation() - Math.min(1, now.shards().getFirst().shard()))
                         .sum());
+        gauges.add("shards", "Shards that take the current tick", now -> now.shards().size());
+        gauges.add(
+                "shards.filling",
+                "New shards that the log is being copied into, since the cluster has grown",
+                now -> now.resharding() == null ? 0 : now.resharding().shards());
         gauges.add(
                 "shards.lagging",
                 "Shards with a replica that is missing or behind",

@@ -1,5 +1,7 @@
 package io.tailwatch.server;
 
+import io.tailwatch.log.lease.Layouts;
+import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
@@ -54,6 +56,7 @@ record ServerStatus(
         @Nullable Integer controlLeader,
         List<Integer> controlVoters,
         List<Shard> shards,
+        @Nullable Resharding resharding,
         @Nullable Regions map,
         List<String> problems,
         long processCpuMs,
@@ -72,14 +75,21 @@ record ServerStatus(
 
     /** The shard's newest generation, which has its ticks from the first on. */
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas, int generation, long firstTick) {
-        static Shard of(int shard, Generation newest, Groups groups) {
+        static Shard of(Layout layout, int shard, Generation newest, Groups groups) {
             int group = Groups.of(shard, newest.number());
             return new Shard(
                     shard,
                     ServerStatus.leader(groups, group),
                     groups.replicas(group),
                     newest.number(),
-                    newest.firstTick());
+                    Math.max(newest.firstTick(), layout.firstTick()));
+        }
+    }
+
+    /** So many new shards are being filled. Their first tick is null until it is decided. */
+    record Resharding(int shards, @Nullable Long firstTick) {
+        static @Nullable Resharding of(Layout newest) {
+            return newest.isCopying() ? new Resharding(newest.count(), newest.hasFirstTick() ? newest.firstTick() : null) : null;
         }
     }
 
@@ -94,6 +104,8 @@ record ServerStatus(
             Identity identity, Liveness liveness, HostedGroups groups, Core core, Secrets secrets, String graph) {
         ClusterState clusterState = core.control().view().clusterState();
         ClusterConfig config = identity.config();
+        Layouts layouts = clusterState.generations().layouts(config.shards());
+        Layout layout = layouts.at(clusterState.fixedThrough());
         return new ServerStatus(
                 identity.self().id(),
                 Build.VERSION,
@@ -131,10 +143,11 @@ record ServerStatus(
                 core.follower().status().orElse(null),
                 leader(groups, Groups.CONTROL),
                 groups.replicas(Groups.CONTROL),
-                IntStream.range(0, config.shards())
+                layout.shards()
                         .mapToObj(shard -> Shard.of(
-                                shard, clusterState.generations().of(shard).newest(), groups))
+                                layout, shard, clusterState.generations().of(shard).newest(), groups))
                         .toList(),
+                Resharding.of(layouts.newest()),
                 mapOf(clusterState)
                         .map(map -> new Regions(
                                 map.number(),

@@ -128,18 +128,18 @@ public record ClusterSettings(
     }
 
     /** With another cluster's settings in place of the defaults. */
-    ClusterSettings orElse(QueryFile.Settings theirs) {
+    ClusterSettings orElse(QueryFile.Settings theirs, int members) {
+        Integer named = replicas == null ? theirs.replicas() : replicas;
         return new ClusterSettings(
                 servers,
                 port,
                 Objects.requireNonNullElse(clock, theirs.clock()),
-                Objects.requireNonNullElse(shards, theirs.shards()),
+                Objects.requireNonNullElse(shards, ShardCount.forSuccessor(theirs.shards(), members, Objects.requireNonNullElse(named, ClusterConfig.USUAL_REPLICAS))),
                 Objects.requireNonNullElse(window, theirs.window()),
                 Objects.requireNonNullElse(tickMillis, theirs.tickMs()),
                 Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
                 Objects.requireNonNullElse(partition, theirs.partition()),
-                zones,
-                replicas == null ? theirs.replicas() : replicas);
+                zones, named);
     }
 
     public ClusterConfig newConfig(List<Member> members) {

@@ -26,6 +26,6 @@ public interface Predecessor {
 
     /** With a new cluster id. */
     default ClusterConfig successor(ClusterSettings named, List<Member> members) {
-        return named.orElse(settings()).newConfig(members, origin());
+        return named.orElse(settings(), members.size()).newConfig(members, origin());
     }
 }

@@ -1,5 +1,7 @@
 package io.tailwatch.consensus.ratis;
 
+import io.tailwatch.consensus.ShardRange;
+import io.tailwatch.consensus.KeptShards;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.WHOLE_LOG;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
@@ -52,6 +54,37 @@ class GenerationsTest {
             assertThat(survivor.current(1)).containsExactly(Groups.CONTROL, NEXT);
             assertThat(cluster.tally(old.get(2), SHARD).count()).isEqualTo(3);
             await("all are ready", () -> cluster.all().stream().allMatch(RatisGroups::ready));
+        }
+    }
+
+    @Test
+    void newShardsOutliveARestartAndTheOldOnesFilesGoWhenTheyAreForgotten() {
+        try (var cluster = new TestCluster(folder, 3, 1, WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 10);
+            List<Run> founders = cluster.runsOf(0, 1, 2);
+            var old = new ShardRange(0, 1);
+            var next = new ShardRange(1, 2);
+            int first = Groups.of(1, 1);
+            int second = Groups.of(2, 1);
+            var copying = new KeptShards(1, List.of(old, next), List.of(), 3);
+            var all = Map.of(SHARD, List.<Run>of(), first, founders, second, founders);
+            cluster.host(copying, all, 0, 1, 2);
+            cluster.commit(second, 2, 10);
+            cluster.awaitWhole(second, 0, 1, 2);
+            assertThat(cluster.get(0).current(1)).containsExactly(Groups.CONTROL, SHARD, first, second);
+
+            cluster.stop(0, 1, 2);
+            cluster.startAll();
+            cluster.host(new KeptShards(4, List.of(next), List.of(), 3), Map.of(first, founders, second, founders), 0, 1, 2);
+            cluster.commit(second, 1, 10);
+            cluster.awaitWhole(second, 0, 1, 2);
+            assertThat(cluster.tally(0, second).count()).isEqualTo(3);
+            await("the old files are gone", () -> Files.notExists(cluster.disk(0).resolve("group-" + SHARD)));
+
+            cluster.host(copying, all, 0);
+            cluster.commit(second, 1, 10);
+            assertThat(cluster.get(0).current(1)).as("after late news").containsExactly(Groups.CONTROL, first, second);
         }
     }
 

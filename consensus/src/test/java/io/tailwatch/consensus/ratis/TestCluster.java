@@ -276,7 +276,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Tells these servers which groups the control log keeps. */
     void host(Map<Integer, List<Run>> foundersByGroup, int... servers) {
-        Arrays.stream(servers).forEach(server -> get(server).host(KeptShards.atFounding(config.shards()), foundersByGroup));
+        host(KeptShards.atFounding(config.shards()), foundersByGroup, servers);
+    }
+
+    void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup, int... servers) {
+        Arrays.stream(servers).forEach(server -> get(server).host(shards, foundersByGroup));
     }
 
     List<Run> runsOf(int... servers) {

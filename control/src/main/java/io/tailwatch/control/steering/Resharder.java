@@ -61,9 +61,6 @@ public final class Resharder {
 
     private static final Logger LOG = LoggerFactory.getLogger(Resharder.class);
 
-    /** The servers and the shards must both grow by this much, since the whole log is written twice for some minutes. */
-    private static final double LEAST_GROWTH = 1.4;
-
     /** Servers are added one by one. The wait doubles with each attempt that is abandoned. */
     private static final Duration CALM = Duration.ofSeconds(60);
 
@@ -129,8 +126,8 @@ public final class Resharder {
         List<Integer> up = serversUp(state);
         int count = ShardCount.forServers(Math.max(1, up.size()), parts.liveness.memberList().shardReplicas(parts.config));
         boolean isDue = up.size() == servers
-                && up.size() >= LEAST_GROWTH * parts.config.members().size()
-                && count >= LEAST_GROWTH * layouts.newest().count()
+                && ShardCount.isMuchMore(up.size(), parts.config.members().size())
+                && ShardCount.isMuchMore(count, layouts.newest().count())
                 && layouts.hasNumbersFor(count)
                 && state.tenure().isSteady();
         servers = up.size();

@@ -1,5 +1,7 @@
 package io.tailwatch.log.assembly;
 
+import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.VehicleRoom;
@@ -87,7 +89,7 @@ public final class SimulatedLog {
     final Map<Long, Long> sealBytes = new TreeMap<>();
 
     private final Platform platform;
-    private final int[] leaders;
+    private int[] leaders;
     private long index;
 
     /** Shard s has replicas on server s and the one after it. */
@@ -157,6 +159,17 @@ public final class SimulatedLog {
         int group = Groups.of(0, 1);
         List.of(0, 1).forEach(id -> servers.get(id).machines.put(group - 1, log(id).newMachine(group)));
         servers.forEach(server -> show(server.id, line));
+    }
+
+    /** Starts the groups of a layout that follows the founding one. */
+    void found(Layout layout) {
+        leaders = IntStream.range(0, layout.firstShard() + layout.count()).map(shard -> shard % servers.size()).toArray();
+        layout.shards().map(shard -> Groups.of(shard, 1)).forEach(group -> servers.getFirst().replicas(group)
+                .forEach(id -> servers.get(id).machines.put(group - 1, log(id).newMachine(group))));
+    }
+
+    ShardMachine replica(int server, int group) {
+        return (ShardMachine) Objects.requireNonNull(servers.get(server).machines.get(group - 1));
     }
 
     /** Gives the server this view of shard 0. */

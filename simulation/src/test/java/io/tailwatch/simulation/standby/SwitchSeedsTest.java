@@ -27,6 +27,11 @@ class SwitchSeedsTest {
     }
 
     @Test
+    void noneDoesWhileBothClustersReshard() {
+        assertThat(failedIn(sweep(System.getProperty("switches", "0-7"), Plan::resharding))).as("failed seeds").isEmpty();
+    }
+
+    @Test
     void withoutAFaultASwitchCostsNoResult() {
         LongStream.range(0, 6).parallel().forEach(seed -> {
             Outcome outcome = TwoClusters.run(seed, Plan.plain(0), UnaryOperator.identity());
@@ -120,11 +125,15 @@ class SwitchSeedsTest {
     private record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped) {}
 
     private static List<Tally> sweep(String seeds) {
+        return sweep(seeds, UnaryOperator.identity());
+    }
+
+    private static List<Tally> sweep(String seeds, UnaryOperator<Plan> change) {
         long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
-                    Outcome run = TwoClusters.run(seed, Plan.drawn(seed, FAULT_CHANCE), UnaryOperator.identity());
+                    Outcome run = TwoClusters.run(seed, change.apply(Plan.drawn(seed, FAULT_CHANCE)), UnaryOperator.identity());
                     if (!run.broken().isEmpty()) {
                         System.out.println(run);
                     }

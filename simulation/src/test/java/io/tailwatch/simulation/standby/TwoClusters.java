@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.standby;
 
+import io.tailwatch.simulation.faults.Reshardings;
 import static io.tailwatch.model.Outcome.ACCEPTED;
 
 import io.tailwatch.consensus.Groups;
@@ -79,16 +80,21 @@ final class TwoClusters {
      * @param faultChance at each step
      * @param losesSite whether the old site fails or is cut off for a while during the switch
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
+     * @param reshards whether each cluster begins to, whenever it may
      */
-    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag) {
+    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, boolean reshards) {
 
         static Plan plain(double faultChance) {
-            return new Plan(faultChance, false, false, false);
+            return new Plan(faultChance, false, false, false, false);
         }
 
         static Plan drawn(long seed, double faultChance) {
             var random = new SplittableRandom(seed);
-            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0);
+            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, false);
+        }
+
+        Plan resharding() {
+            return new Plan(faultChance, otherWindow, losesSite, viewsLag, true);
         }
     }
 
@@ -433,6 +439,13 @@ final class TwoClusters {
         clients.start();
         world.every(10, this::look);
         world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
+        if (plan.reshards) {
+            world.every(3000, () -> clusters.stream()
+                    .filter(cluster -> cluster.layouts().kept().size() == 1)
+                    .forEach(cluster -> Reshardings.tryToBegin(cluster, world.random().nextInt(2, 6), cluster.layouts().nextShard())));
+            // So the switch comes before the cut, at it, or after it.
+            world.run(world.between(0, 60_000));
+        }
         if (plan.losesSite) {
             world.after(world.between(0, 40_000), this::loseSite);
         }
@@ -556,7 +569,7 @@ final class TwoClusters {
     /** Only the end of a lease moves. */
     private void noteLease(SimulatedCluster cluster, ClusterState view) {
         long last = view.lease()
-                .lastTick(Groups.of(0, view.generations().of(0).newest().number()));
+                .lastTick(view.generations().newestGroup(view.generations().layouts(cluster.config.shards()).lasting().firstShard()));
         for (long tick = Math.max(view.tenure().firstTick(), view.fixedThrough()); tick <= last; tick++) {
             if (owners.computeIfAbsent(tick, _ -> cluster) != cluster) {
                 world.fail("both clusters own tick " + tick + ": " + tenures(), null);
