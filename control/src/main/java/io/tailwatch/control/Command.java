@@ -1,10 +1,10 @@
 package io.tailwatch.control;
 
-import io.tailwatch.log.lease.Layouts;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.transport.Member;
 import java.util.List;

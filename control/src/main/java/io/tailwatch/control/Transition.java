@@ -1,7 +1,7 @@
 package io.tailwatch.control;
 
-import io.tailwatch.log.lease.Generations;
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;

@@ -75,9 +75,13 @@ final class ServerGauges {
                 "New generations that the present shards have been given",
                 // Only the founding shards, whose numbers begin at 0, have a generation 0.
                 now -> now.shards().stream()
-                        .mapToInt(shard -> shard.generation() - Math.min(1, now.shards().getFirst().shard()))
+                        .mapToInt(shard -> shard.generation()
+                                - Math.min(1, now.shards().getFirst().shard()))
                         .sum());
-        gauges.add("shards", "Shards that take the current tick", now -> now.shards().size());
+        gauges.add(
+                "shards",
+                "Shards that take the current tick",
+                now -> now.shards().size());
         gauges.add(
                 "shards.filling",
                 "New shards that the log is being copied into, since the cluster has grown",

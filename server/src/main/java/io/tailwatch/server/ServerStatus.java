@@ -1,12 +1,12 @@
 package io.tailwatch.server;
 
-import io.tailwatch.log.lease.Layouts;
-import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.lease.Generation;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.TickStats;
@@ -89,7 +89,9 @@ record ServerStatus(
     /** So many new shards are being filled. Their first tick is null until it is decided. */
     record Resharding(int shards, @Nullable Long firstTick) {
         static @Nullable Resharding of(Layout newest) {
-            return newest.isCopying() ? new Resharding(newest.count(), newest.hasFirstTick() ? newest.firstTick() : null) : null;
+            return newest.isCopying()
+                    ? new Resharding(newest.count(), newest.hasFirstTick() ? newest.firstTick() : null)
+                    : null;
         }
     }
 
@@ -145,7 +147,10 @@ record ServerStatus(
                 groups.replicas(Groups.CONTROL),
                 layout.shards()
                         .mapToObj(shard -> Shard.of(
-                                layout, shard, clusterState.generations().of(shard).newest(), groups))
+                                layout,
+                                shard,
+                                clusterState.generations().of(shard).newest(),
+                                groups))
                         .toList(),
                 Resharding.of(layouts.newest()),
                 mapOf(clusterState)

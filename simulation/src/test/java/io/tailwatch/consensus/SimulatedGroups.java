@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.stream.IntStream;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The groups as one process sees them. It learns of other leaders as a real one does, from their heartbeats. */
 final class SimulatedGroups implements HostedGroups {
@@ -61,7 +61,8 @@ final class SimulatedGroups implements HostedGroups {
     public void start(IntFunction<Machine> newMachine) {
         this.newMachine = newMachine;
         for (SimulatedGroup group : consensus.groups.values()) {
-            if (Groups.generationOf(group.number) == 0 || (group.hasFilesAt(id()) && !wanted(group.number).isEmpty())) {
+            if (Groups.generationOf(group.number) == 0
+                    || (group.hasFilesAt(id()) && !wanted(group.number).isEmpty())) {
                 hosted.add(group.number);
                 group.reopen(this);
             }

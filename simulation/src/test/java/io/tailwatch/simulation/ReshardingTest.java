@@ -45,7 +45,12 @@ class ReshardingTest {
                         reshardings.awaitOneLayout();
                         int before = crew.cluster.layouts().newest().firstShard();
                         Layout after = reshardings.reshard(crew.world.random().nextInt(2, 6), faults);
-                        ends.merge(after.firstShard() == before ? "ABANDONED" : after.copy().name(), 1, Integer::sum);
+                        ends.merge(
+                                after.firstShard() == before
+                                        ? "ABANDONED"
+                                        : after.copy().name(),
+                                1,
+                                Integer::sum);
                     }
                     crew.world.run(crew.world.spread(2000, 30_000));
                 });
@@ -53,13 +58,17 @@ class ReshardingTest {
 
     @Test
     void withoutAFaultItCostsNothing() {
-        LongStream.of(1, 12, 60).parallel().forEach(window -> Simulation.pass(
-                new Scenario(window, 3, 2, (int) window, false, 20, (crew, injector) -> {
-                    crew.world.run(5000);
-                    assertThat(new Reshardings(crew, injector).reshard(3, 0).copy())
-                            .isEqualTo(Layout.Copy.WHOLE);
-                    crew.world.run(15_000);
-                })));
+        LongStream.of(1, 12, 60)
+                .parallel()
+                .forEach(window ->
+                        Simulation.pass(new Scenario(window, 3, 2, (int) window, false, 20, (crew, injector) -> {
+                            crew.world.run(5000);
+                            assertThat(new Reshardings(crew, injector)
+                                            .reshard(3, 0)
+                                            .copy())
+                                    .isEqualTo(Layout.Copy.WHOLE);
+                            crew.world.run(15_000);
+                        })));
     }
 
     @Test
@@ -67,7 +76,9 @@ class ReshardingTest {
         Simulation.pass(new Scenario(1, 3, 2, 3, false, 10, (crew, injector) -> {
             grow(crew, injector);
             crew.world.run(70_000);
-            assertThat(crew.cluster.layouts().nextShard()).as("with a third more servers").isEqualTo(2);
+            assertThat(crew.cluster.layouts().nextShard())
+                    .as("with a third more servers")
+                    .isEqualTo(2);
             grow(crew, injector);
             var reshardings = new Reshardings(crew, injector);
             reshardings.await("more shards", layouts -> layouts.nextShard() > 2);

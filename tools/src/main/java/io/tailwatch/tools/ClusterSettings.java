@@ -1,7 +1,7 @@
 package io.tailwatch.tools;
 
-import io.tailwatch.log.ShardCount;
 import io.tailwatch.control.QueryFile;
+import io.tailwatch.log.ShardCount;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
@@ -134,12 +134,18 @@ public record ClusterSettings(
                 servers,
                 port,
                 Objects.requireNonNullElse(clock, theirs.clock()),
-                Objects.requireNonNullElse(shards, ShardCount.forSuccessor(theirs.shards(), members, Objects.requireNonNullElse(named, ClusterConfig.USUAL_REPLICAS))),
+                Objects.requireNonNullElse(
+                        shards,
+                        ShardCount.forSuccessor(
+                                theirs.shards(),
+                                members,
+                                Objects.requireNonNullElse(named, ClusterConfig.USUAL_REPLICAS))),
                 Objects.requireNonNullElse(window, theirs.window()),
                 Objects.requireNonNullElse(tickMillis, theirs.tickMs()),
                 Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
                 Objects.requireNonNullElse(partition, theirs.partition()),
-                zones, named);
+                zones,
+                named);
     }
 
     public ClusterConfig newConfig(List<Member> members) {

@@ -57,7 +57,8 @@ public record KeptGroups(KeptShards shards, Map<Integer, Span> spans) {
     List<Integer> all() {
         return withControl(shards.all()
                 .flatMapToInt(ShardRange::shards)
-                .flatMap(shard -> IntStream.rangeClosed(spanOf(shard).oldest(), spanOf(shard).newest())
+                .flatMap(shard -> IntStream.rangeClosed(
+                                spanOf(shard).oldest(), spanOf(shard).newest())
                         .map(generation -> Groups.of(shard, generation))));
     }
 

@@ -1,8 +1,8 @@
 package io.tailwatch.consensus.placement;
 
-import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;

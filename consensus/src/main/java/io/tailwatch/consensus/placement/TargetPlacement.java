@@ -1,12 +1,10 @@
 package io.tailwatch.consensus.placement;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
-import io.tailwatch.consensus.ShardRange;
-import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Run;
+import io.tailwatch.consensus.ShardRange;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -23,9 +21,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The {@link Placement} for the servers that are available now. */
@@ -36,7 +36,7 @@ public final class TargetPlacement {
     /** For so long after it came up, a server may be taking back a voter slot that it has lost. */
     private static final int RETURNING_MILLIS = 60_000;
 
-        private final ClusterConfig config;
+    private final ClusterConfig config;
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
@@ -68,7 +68,8 @@ public final class TargetPlacement {
         this.replaceAfter = replaceAfter;
         shards = KeptShards.atFounding(config.shards());
         replicas = config.shardReplicas();
-        placedOn = new Available(config.members().stream().map(Member::id).sorted().toList(), List.of());
+        placedOn =
+                new Available(config.members().stream().map(Member::id).sorted().toList(), List.of());
         List<List<Integer>> founding = founding(config);
         IntStream.range(0, founding.size()).forEach(group -> groups.put(group, founding.get(group)));
     }
@@ -86,7 +87,8 @@ public final class TargetPlacement {
 
     private List<List<Integer>> placesOf(int count) {
         Available on = placedOn;
-        return Placement.of(count, replicas, on.up(), on.down(), Zones.of(liveness.members())).subList(1, 1 + count);
+        return Placement.of(count, replicas, on.up(), on.down(), Zones.of(liveness.members()))
+                .subList(1, 1 + count);
     }
 
     public static List<List<Integer>> founding(ClusterConfig config) {
@@ -106,8 +108,10 @@ public final class TargetPlacement {
 
     /** Whether a server that leads so many shards should give one to another. Every change of leader costs a little, so few do. */
     public boolean wantsLeadMoved(long leads, int to) {
-        Map<Integer, Long> wanted =
-                shards.current().stream().flatMapToInt(ShardRange::shards).mapToObj(shard -> of(Groups.of(shard, 0))).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
+        Map<Integer, Long> wanted = shards.current().stream()
+                .flatMapToInt(ShardRange::shards)
+                .mapToObj(shard -> of(Groups.of(shard, 0)))
+                .collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
         return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
@@ -129,7 +133,9 @@ public final class TargetPlacement {
     /** See {@link HostedGroups#foundersOfNewShards}. */
     public List<List<Run>> foundersOfNewShards(int count, IntFunction<OptionalLong> runOf) {
         List<List<Integer>> placed = placesOf(count);
-        return IntStream.range(0, count).mapToObj(index -> founders(index, placed.get(index), runOf)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(index -> founders(index, placed.get(index), runOf))
+                .toList();
     }
 
     private List<Run> founders(int shard, List<Integer> wanted, IntFunction<OptionalLong> runOf) {
@@ -240,7 +246,7 @@ public final class TargetPlacement {
                     Groups.CONTROL,
                     Placement.of(0, count, forControl.up(), forControl.down(), zones)
                             .getFirst());
-            
+
             countedOn = Set.copyOf(forShards.up());
             placedFor = placeFor;
         }

@@ -1,9 +1,9 @@
 package io.tailwatch.consensus.ratis;
 
-import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.consensus.Run;

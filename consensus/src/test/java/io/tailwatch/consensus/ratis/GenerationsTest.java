@@ -1,14 +1,14 @@
 package io.tailwatch.consensus.ratis;
 
-import io.tailwatch.consensus.ShardRange;
-import io.tailwatch.consensus.KeptShards;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.WHOLE_LOG;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Run;
+import io.tailwatch.consensus.ShardRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,11 +76,14 @@ class GenerationsTest {
 
             cluster.stop(0, 1, 2);
             cluster.startAll();
-            cluster.host(new KeptShards(4, List.of(next), List.of(), 3), Map.of(first, founders, second, founders), 0, 1, 2);
+            cluster.host(
+                    new KeptShards(4, List.of(next), List.of(), 3), Map.of(first, founders, second, founders), 0, 1, 2);
             cluster.commit(second, 1, 10);
             cluster.awaitWhole(second, 0, 1, 2);
             assertThat(cluster.tally(0, second).count()).isEqualTo(3);
-            await("the old files are gone", () -> Files.notExists(cluster.disk(0).resolve("group-" + SHARD)));
+            await(
+                    "the old files are gone",
+                    () -> Files.notExists(cluster.disk(0).resolve("group-" + SHARD)));
 
             cluster.host(copying, all, 0);
             cluster.commit(second, 1, 10);

@@ -1,8 +1,8 @@
 package io.tailwatch.consensus.ratis;
 
-import io.tailwatch.consensus.KeptShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.consensus.disk.DataStamp;

@@ -91,7 +91,9 @@ final class Renewals {
         }
         if (!line.isSuspended()) {
             boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() && boundsAllThatWasTaken(state);
-            return isDue ? Optional.of(new Command.Suspend(shard, generation, unusedTicks(state, schedule))) : Optional.empty();
+            return isDue
+                    ? Optional.of(new Command.Suspend(shard, generation, unusedTicks(state, schedule)))
+                    : Optional.empty();
         }
         if (nanos - silence.stuckSince < RENEW_AFTER.toNanos() || tickIn(HEAD_START) <= line.leaseEnd()) {
             return Optional.empty();

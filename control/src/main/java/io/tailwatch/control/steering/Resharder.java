@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * {@link Layouts}. A wrong guess costs only time. See journal/resharding.md. On its loop only.
  */
 public final class Resharder {
-    /** @param hasRoom whether the heaps could hold the log in so many more shards as well */
+    /** {@code hasRoom} says whether the heaps could hold the log in so many more shards as well. */
     public record Parts(
             ClusterConfig config,
             Loop loop,
@@ -116,7 +116,10 @@ public final class Resharder {
         restartWait();
         return objectionToGoingOn(state, newest)
                 .<Command>map(objection -> {
-                    LOG.warn("The cluster keeps its {} shards for now: {}", layouts.oldest().count(), objection);
+                    LOG.warn(
+                            "The cluster keeps its {} shards for now: {}",
+                            layouts.oldest().count(),
+                            objection);
                     return new Command.AbandonResharding(newest.firstShard());
                 })
                 .or(() -> cutOver(state, layouts));
@@ -124,7 +127,8 @@ public final class Resharder {
 
     private Optional<Command> begin(ClusterState state, Layouts layouts) {
         List<Integer> up = serversUp(state);
-        int count = ShardCount.forServers(Math.max(1, up.size()), parts.liveness.memberList().shardReplicas(parts.config));
+        int count = ShardCount.forServers(
+                Math.max(1, up.size()), parts.liveness.memberList().shardReplicas(parts.config));
         boolean isDue = up.size() == servers
                 && ShardCount.isMuchMore(up.size(), parts.config.members().size())
                 && ShardCount.isMuchMore(count, layouts.newest().count())
@@ -154,14 +158,15 @@ public final class Resharder {
         return state.membership().members().stream()
                 .filter(member -> !member.joining())
                 .map(Member::id)
-                .filter(server ->
-                        parts.liveness.isUp(server) && !state.membership().retiring().contains(server))
+                .filter(server -> parts.liveness.isUp(server)
+                        && !state.membership().retiring().contains(server))
                 .toList();
     }
 
     private boolean isWell(ClusterState state, Layouts layouts, List<Integer> up) {
         return state.membership().retiring().isEmpty()
-                && up.stream().allMatch(server -> Drain.of(parts.liveness, server).cause() == Drain.Cause.NONE)
+                && up.stream()
+                        .allMatch(server -> Drain.of(parts.liveness, server).cause() == Drain.Cause.NONE)
                 && haveDisks(up)
                 && groupsOf(state, layouts).allMatch(this::hasItsReplicas);
     }
@@ -214,7 +219,8 @@ public final class Resharder {
         }
         int unusedTicks = Renewals.unusedTicks(state, parts.clock.schedule());
         long lastTick = state.fixedThrough() + Lease.TICKS - unusedTicks;
-        // Regions keep their paths only if they have fetched from all old shards or from none. They fetch as an epoch ends.
+        // Regions keep their paths only if they have fetched from all old shards or from none. They fetch as an epoch
+        // ends.
         boolean fetches = lastTick - window.epochOf(lastTick) > Math.max(0, window.period() - window.fetchTicks() - 2);
         return last.tick >= closed - 1 - ticksIn(Duration.ofSeconds(1))
                         && state.fixedThrough() > closed

@@ -55,7 +55,7 @@ record ShardProblems(Shards shards, int window) {
             return Optional.of("has no leader, so its vehicles' positions are refused" + outlook(line));
         }
         long exactFrom = exactFrom(newest.firstTick());
-        if (newest.number() == 0 || shards.clock().closed() >= exactFrom) {
+        if (line.generations().size() == 1 || shards.clock().closed() >= exactFrom) {
             return Optional.empty();
         }
         return Optional.of("was lost, and generation %d has it from tick %d. Results are exact again from %s"

@@ -127,7 +127,7 @@ public final class ReadWarmer {
     }
 
     private boolean leads(int group) {
-        return parts.shards().groups().leads(group);
+        return group != Shards.FORGOTTEN && parts.shards().groups().leads(group);
     }
 
     private CompletableFuture<Void> run(Priority priority, ShardMachine machine, Runnable work) {

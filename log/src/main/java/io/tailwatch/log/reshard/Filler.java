@@ -89,7 +89,7 @@ public final class Filler {
         underWay.put(group, read);
         CompletableFuture<Boolean> saved = read.thenApplyAsync(
                         positions -> pack(tick, positions), parts.platform().workers(Priority.LIVE))
-                .thenComposeAsync(batches -> leader.copy(tick, batches), parts.loop());
+                .thenCompose(batches -> parts.loop().call(() -> leader.copy(tick, batches)));
         parts.loop().when(saved, (isWhole, failure) -> {
             underWay.remove(group);
             if (failure == null && isWhole) {

@@ -124,7 +124,8 @@ class ReshardedLogTest {
         driveThrough(CUT_AT + 4);
 
         assertThat(NEW.shards().mapToLong(this::sealed)).containsExactly(CUT_AT - 3, CUT_AT - 3, CUT_AT + 3);
-        assertThat(NEW.shards().mapToObj(shard -> gateway.isAbsent(shard, CUT_AT))).containsExactly(true, true, false);
+        assertThat(NEW.shards().mapToObj(shard -> gateway.isAbsent(shard, CUT_AT)))
+                .containsExactly(true, true, false);
 
         show(CUT.settling(2, false, CUT_AT + 4));
         assertHas(cluster.await(gateway.readTick(0, CUT_AT + 1, CUT_AT + 1)), new Slice(0, 2)::holds);
@@ -150,8 +151,7 @@ class ReshardedLogTest {
                 .hasCauseInstanceOf(PositionLog.AwayException.class);
         show(WHOLE.changing(2, line -> line.suspending(1, CUT_AT).renewing(1, List.of(), CUT_AT)));
         cluster.servers.forEach(server -> server.serve(
-                Topic.READ_REMAINS,
-                (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("no files"))));
+                Topic.READ_REMAINS, (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("no files"))));
 
         assertHas(
                 cluster.await(gateway.readPart(0, CUT_AT + 1)),
@@ -164,7 +164,8 @@ class ReshardedLogTest {
 
     private static void assertHas(TickPositions read, LongPredicate wanted) {
         assertThat(read.vehicles()).isNotEmpty().containsExactlyInAnyOrder(vehicles(wanted));
-        assertThat(IntStream.range(0, read.vehicles().length)).allMatch(i -> isNameOf(read.names(), i, read.vehicles()[i]));
+        assertThat(IntStream.range(0, read.vehicles().length))
+                .allMatch(i -> isNameOf(read.names(), i, read.vehicles()[i]));
     }
 
     private static boolean isNameOf(VehicleNames names, int index, long vehicle) {

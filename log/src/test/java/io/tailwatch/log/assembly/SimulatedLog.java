@@ -1,9 +1,8 @@
 package io.tailwatch.log.assembly;
 
-import io.tailwatch.log.replica.ShardMachine;
-import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.log.Layout;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.log.batch.Entry;
 import io.tailwatch.log.batch.SaveRequest;
@@ -13,6 +12,7 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.store.Scratch;
@@ -163,13 +163,19 @@ public final class SimulatedLog {
 
     /** Starts the groups of a layout that follows the founding one. */
     void found(Layout layout) {
-        leaders = IntStream.range(0, layout.firstShard() + layout.count()).map(shard -> shard % servers.size()).toArray();
-        layout.shards().map(shard -> Groups.of(shard, 1)).forEach(group -> servers.getFirst().replicas(group)
-                .forEach(id -> servers.get(id).machines.put(group - 1, log(id).newMachine(group))));
+        leaders = IntStream.range(0, layout.firstShard() + layout.count())
+                .map(shard -> shard % servers.size())
+                .toArray();
+        layout.shards()
+                .map(shard -> Groups.of(shard, 1))
+                .forEach(group -> servers.getFirst()
+                        .replicas(group)
+                        .forEach(id -> servers.get(id).machines.put(group - 1, log(id).newMachine(group))));
     }
 
     ShardMachine replica(int server, int group) {
-        return (ShardMachine) Objects.requireNonNull(servers.get(server).machines.get(group - 1));
+        return (ShardMachine)
+                Objects.requireNonNull(servers.get(server).machines.get(group - 1));
     }
 
     /** Gives the server this view of shard 0. */

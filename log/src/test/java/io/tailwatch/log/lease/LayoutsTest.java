@@ -65,7 +65,9 @@ class LayoutsTest {
 
     private static Generations stepped(Generations view, long fixed, SplittableRandom random) {
         int next = view.layouts(2).nextShard();
-        int named = random.nextInt(4) == 0 ? random.nextInt(next) : view.layouts(2).newest().firstShard();
+        int named = random.nextInt(4) == 0
+                ? random.nextInt(next)
+                : view.layouts(2).newest().firstShard();
         int shard = Math.max(0, next - 1 - random.nextInt(6));
         int generation = view.of(shard).newest().number();
         return switch (random.nextInt(11)) {
@@ -142,7 +144,9 @@ class LayoutsTest {
             int of = random.nextInt(1, 1 << random.nextInt(1, 13));
             int others = random.nextInt(1, 1 << random.nextInt(1, 13));
             int own = ShardHash.shardOf(vehicle, others);
-            assertThat(new Slice(ShardHash.shardOf(vehicle, of), of).overlapping(others).anyMatch(index -> index == own))
+            assertThat(new Slice(ShardHash.shardOf(vehicle, of), of)
+                            .overlapping(others)
+                            .anyMatch(index -> index == own))
                     .isTrue();
         }
         assertThat(IntStream.range(0, 4).flatMap(index -> new Slice(index, 4).overlapping(8)))

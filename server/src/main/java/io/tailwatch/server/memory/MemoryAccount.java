@@ -1,6 +1,5 @@
 package io.tailwatch.server.memory;
 
-import java.util.function.BiFunction;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -17,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 
 /**
  * Divides the smallest server's heap between vehicles and queries. Each may take what the other leaves, but for a part
@@ -108,7 +107,8 @@ public final class MemoryAccount {
                         .unsigned(refusing ? 1 : 0)
                         .unsigned(rounded(roomOfNames))
                         .toArray());
-        limitsWith = (count, shards) -> divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count, shards);
+        limitsWith = (count, shards) ->
+                divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count, shards);
         limits = limitsWith.apply(replicas(), layouts);
     }
 
@@ -119,8 +119,11 @@ public final class MemoryAccount {
 
     /** Whether the load could still grow a little while the log was held in so many more shards as well. */
     public boolean hasRoomForLayout(int shards) {
-        Headroom then = limitsWith.apply(replicas(), List.of(layouts.getFirst(), shards)).headroom();
-        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
+        Headroom then = limitsWith
+                .apply(replicas(), List.of(layouts.getFirst(), shards))
+                .headroom();
+        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
+                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
     }
 
     private int replicas() {
@@ -157,7 +160,9 @@ public final class MemoryAccount {
             long ownRoomOfNames,
             boolean refusingHere,
             QueryLoad queries,
-            Set<Integer> retiring, int replicas, List<Integer> shards) {
+            Set<Integer> retiring,
+            int replicas,
+            List<Integer> shards) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         long liveliestShard = ownLiveliestShard;
@@ -184,7 +189,10 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(
-                counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), shards, edges);
+                counted.isEmpty() ? config.members().subList(0, 1) : counted,
+                config.withReplicas(replicas),
+                shards,
+                edges);
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()

@@ -1,11 +1,11 @@
 package io.tailwatch.simulation.clients;
 
-import io.tailwatch.log.Slice;
 import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.log.ShardHash;
+import io.tailwatch.log.Slice;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -38,9 +38,15 @@ public final class Exports {
     public void check(List<Event> history, CheckFindings findings) {
         readsByTick.forEach((tick, reads) -> reads.stream()
                 .filter(read -> read.vehicles.length
-                        > LongStream.of(read.vehicles).filter(new Slice(read.shard, shards)::holds).distinct().count())
+                        > LongStream.of(read.vehicles)
+                                .filter(new Slice(read.shard, shards)::holds)
+                                .distinct()
+                                .count())
                 .forEach(read -> findings.breach(
-                        Rule.UNEXPECTED, "server %d exported a vehicle of tick %d twice, or in another shard", read.server, tick)));
+                        Rule.UNEXPECTED,
+                        "server %d exported a vehicle of tick %d twice, or in another shard",
+                        read.server,
+                        tick)));
         for (Event event : history) {
             if (event instanceof Event.Sent sent) {
                 PositionBatch batch = PositionBatchCodec.decode(sent.batch());

@@ -1,10 +1,10 @@
 package io.tailwatch.simulation.cluster;
 
-import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -110,7 +110,13 @@ public final class SimulatedCluster {
     public Layouts layouts() {
         for (SimulatedServer server : servers.values()) {
             if (server.running() != null) {
-                Layouts seen = server.running().core().control().view().clusterState().generations().resharded();
+                Layouts seen = server.running()
+                        .core()
+                        .control()
+                        .view()
+                        .clusterState()
+                        .generations()
+                        .resharded();
                 layouts = seen != null && seen.version() > layouts.version() ? seen : layouts;
             }
         }

@@ -1,13 +1,13 @@
 package io.tailwatch.simulation.faults;
 
-import io.tailwatch.log.lease.Generations;
-import io.tailwatch.log.lease.Layouts;
-import io.tailwatch.log.Slice;
-import io.tailwatch.log.Layout;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.log.Layout;
+import io.tailwatch.log.Slice;
 import io.tailwatch.log.lease.Generation;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
@@ -48,7 +48,7 @@ public final class Successions {
         this.crew = crew;
         this.witness = witness;
         cluster = crew.cluster;
-        
+
         crew.world.every(100, this::look);
     }
 
@@ -90,14 +90,19 @@ public final class Successions {
             if (isLost(group)) {
                 // The checker adds the two ticks by which a position may be early.
                 crew.record(new Event.WaitedOut(
-                        List.of(forgotten.slice.index()), forgotten.slice.of(), World.START_MILLIS, startOf(forgotten.successorsFirst - 3)));
+                        List.of(forgotten.slice.index()),
+                        forgotten.slice.of(),
+                        World.START_MILLIS,
+                        startOf(forgotten.successorsFirst - 3)));
             }
         }
     }
 
     private void noteResharding(Generations view, Layout old, Layout next) {
         crew.world.trace(old + " is succeeded by " + next);
-        old.shards().forEach(shard -> succeeded.put(view.newestGroup(shard), new Succeeded(old.sliceOf(shard), next.firstTick())));
+        old.shards()
+                .forEach(shard ->
+                        succeeded.put(view.newestGroup(shard), new Succeeded(old.sliceOf(shard), next.firstTick())));
         if (next.copy() == Layout.Copy.GIVEN_UP) {
             requireACause("a copy was given up");
             excuseResults(next.firstTick(), crew.tick() + 1);
@@ -117,7 +122,6 @@ public final class Successions {
                 && cluster.consensus.cannotBegin(group, line.newest().founders())) {
             neverBegun.computeIfAbsent(group, _ -> witness.disturbance("lost founders", Disturbance.EVERY_SERVER));
         }
-        
     }
 
     private void noteRenewal(int old, Slice slice, Generation successor) {

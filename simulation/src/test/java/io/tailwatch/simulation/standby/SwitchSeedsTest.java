@@ -28,7 +28,9 @@ class SwitchSeedsTest {
 
     @Test
     void noneDoesWhileBothClustersReshard() {
-        assertThat(failedIn(sweep(System.getProperty("switches", "0-7"), Plan::resharding))).as("failed seeds").isEmpty();
+        assertThat(failedIn(sweep(System.getProperty("switches", "0-7"), Plan::resharding)))
+                .as("failed seeds")
+                .isEmpty();
     }
 
     @Test
@@ -133,7 +135,8 @@ class SwitchSeedsTest {
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
-                    Outcome run = TwoClusters.run(seed, change.apply(Plan.drawn(seed, FAULT_CHANCE)), UnaryOperator.identity());
+                    Outcome run = TwoClusters.run(
+                            seed, change.apply(Plan.drawn(seed, FAULT_CHANCE)), UnaryOperator.identity());
                     if (!run.broken().isEmpty()) {
                         System.out.println(run);
                     }

@@ -1,6 +1,5 @@
 package io.tailwatch.simulation.standby;
 
-import io.tailwatch.simulation.faults.Reshardings;
 import static io.tailwatch.model.Outcome.ACCEPTED;
 
 import io.tailwatch.consensus.Groups;
@@ -28,6 +27,7 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.faults.Reshardings;
 import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
@@ -440,9 +440,14 @@ final class TwoClusters {
         world.every(10, this::look);
         world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
         if (plan.reshards) {
-            world.every(3000, () -> clusters.stream()
-                    .filter(cluster -> cluster.layouts().kept().size() == 1)
-                    .forEach(cluster -> Reshardings.tryToBegin(cluster, world.random().nextInt(2, 6), cluster.layouts().nextShard())));
+            world.every(
+                    3000,
+                    () -> clusters.stream()
+                            .filter(cluster -> cluster.layouts().kept().size() == 1)
+                            .forEach(cluster -> Reshardings.tryToBegin(
+                                    cluster,
+                                    world.random().nextInt(2, 6),
+                                    cluster.layouts().nextShard())));
             // So the switch comes before the cut, at it, or after it.
             world.run(world.between(0, 60_000));
         }
@@ -569,7 +574,11 @@ final class TwoClusters {
     /** Only the end of a lease moves. */
     private void noteLease(SimulatedCluster cluster, ClusterState view) {
         long last = view.lease()
-                .lastTick(view.generations().newestGroup(view.generations().layouts(cluster.config.shards()).lasting().firstShard()));
+                .lastTick(view.generations()
+                        .newestGroup(view.generations()
+                                .layouts(cluster.config.shards())
+                                .lasting()
+                                .firstShard()));
         for (long tick = Math.max(view.tenure().firstTick(), view.fixedThrough()); tick <= last; tick++) {
             if (owners.computeIfAbsent(tick, _ -> cluster) != cluster) {
                 world.fail("both clusters own tick " + tick + ": " + tenures(), null);
