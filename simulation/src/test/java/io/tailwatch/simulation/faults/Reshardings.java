@@ -38,7 +38,7 @@ public final class Reshardings {
         if (cut.isCopying()) {
             for (int fault = faults / 3; fault < faults; fault++) {
                 double before = world.chance(0.7) ? world.between(-2000, 3000) : world.between(0, 25_000);
-                world.at(Math.max(world.millis(), startOf(cut.firstTick()) - before), this::strike);
+                world.at(Math.max((double) world.millis(), startOf(cut.firstTick()) - before), this::strike);
             }
             await("the last copies", layouts -> !layouts.newest().isCopying());
         }
