@@ -46,7 +46,8 @@ class Meter:
         print(f"{'Thread':18} core-seconds  ms a second  wake-ups a second")
         for name, used in nanos.most_common(SHOWN_THREADS):
             each = used / 1e9 / len(self.pids)
-            print(f"{name:18} {each:12.2f} {1000 * each / seconds:12.1f} {wakes[name] / len(self.pids) / seconds:18.0f}")
+            woken = wakes[name] / len(self.pids) / seconds
+            print(f"{name:18} {each:12.2f} {1000 * each / seconds:12.1f} {woken:18.0f}")
         print(flush=True)
 
 
