@@ -66,3 +66,35 @@ So the page takes 12 s if the status shows batches with `max_age_ms`, or fewer f
 
 The map adds a query to show any vehicle, and a `watch` token may change no other's. An owner in each query would have changed the control log, its checkpoints and backups.
 Letting it change the whole feed `map` would let one agent end another's query, or take an id that the backend is about to use. So the query's name begins with a hash of the token's name, and the gateway checks only that and the feed.
+
+## What JSON costs
+
+The goal was the country by night within 1.5 times the CPU of binary batches, as JSON with names, coordinates and bearings, 10 to 500 fixes a request.
+These runs are a sixteenth of that load on one city: 90,000 vehicles and 30,000 queries, on three servers of one core, with 15 ticks after 75. Each is one run on a busy machine, with plain senders that share no requests.
+
+| Requests | CPU a tick, ms | Against binary | On time | Saved |
+| --- | ---: | ---: | ---: | ---: |
+| Binary, 2,000 positions | 1,178 | 1 | 100% | 100% |
+| The same with names | 1,169 | 0.99 | 100% | 100% |
+| JSON, 500 | 1,258 | 1.07 | 100% | 100% |
+| JSON, 100 | 1,456 | 1.24 | 100% | 100% |
+| JSON, 10 | The run had not ended after twice its time, and was stopped | | | |
+
+```sh
+benchmarks/pinned.py --servers 3 --cores 1 --load-cores 1 --graph quarter --warmup 75 --ticks 15 -- --scenario country-night \
+  --vehicles 90000 --queries 30000 --seed 6 --reports coordinates --batch 100 --names --connections 150
+```
+
+**Small servers flatter these ratios,** since matching is only a seventh of their CPU and much of the rest is fixed. JSON added 2 µs a fix at 500 a request, and 7 µs at 100. The full load has not been run.
+
+**Ten a request is missed.** An earlier run, with 120,000 vehicles and two cores for the load, saved nothing after its warm-up: its sender takes the oldest request first, and never caught up. Whether it or the servers were the limit was not found.
+The two rows above put a request at about 0.5 ms on these young servers, so 4,100 a second would take two of their three cores. Faster parsing cannot mend that. The Java client joins small batches, and other senders must too.
+
+After only 35 ticks of warm-up, and before the two changes below, 500 a request took 1.74 times the CPU of binary (2,264 ms against 1,301), and 100 took 1.9 times under a profiler. So the changes' gain on a cluster is not known apart from the compiler's.
+
+| Change | Of the 242 samples that read bodies of 100 | Gain by itself |
+| --- | ---: | --- |
+| What a field's name means is kept between requests. Each request had put every name through a dozen patterns. | 36 | `BodyBenchmark`, 10 a body: 2,620 to 1,458 ns a fix. At 100 it is lost in the noise. |
+| A number beside a name is compared as a number, not through `BigDecimal` | 34 | Not timed |
+
+Snapping had 63 of those samples.
