@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.tailwatch.control.steering.TeamLimit;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
@@ -72,10 +73,20 @@ final class ServerGauges {
                         .count());
         gauges.add(
                 "shards.renewals",
-                "New generations that shards have been given since the cluster was founded",
+                "New generations that the present shards have been given",
+                // Only the founding shards, whose numbers begin at 0, have a generation 0.
                 now -> now.shards().stream()
-                        .mapToInt(ServerStatus.Shard::generation)
+                        .mapToInt(shard -> shard.generation()
+                                - Math.min(1, now.shards().getFirst().shard()))
                         .sum());
+        gauges.add(
+                "shards",
+                "Shards that take the current tick",
+                now -> now.shards().size());
+        gauges.add(
+                "shards.filling",
+                "New shards that the log is being copied into, since the cluster has grown",
+                now -> now.resharding() == null ? 0 : now.resharding().shards());
         gauges.add(
                 "shards.lagging",
                 "Shards with a replica that is missing or behind",
@@ -107,6 +118,16 @@ final class ServerGauges {
             Gauge.builder("tailwatch.draining", () -> Drain.of(liveness, self).cause() == cause ? 1 : 0)
                     .description("1 while this server gives its work to the others for that cause")
                     .tag("cause", cause.label())
+                    .register(registry);
+        }
+        gauges.add(
+                "teams",
+                "Teams of servers, each of which computes every result",
+                now -> now.teams().count());
+        for (TeamLimit limit : TeamLimit.values()) {
+            Gauge.builder("tailwatch.teams.limit", () -> core.teamLimit() == limit ? 1 : 0)
+                    .description("1 while that is why there are no more teams")
+                    .tag("cause", limit.label())
                     .register(registry);
         }
         gauges.add("queries", "Standing queries", now -> now.headroom().queries());

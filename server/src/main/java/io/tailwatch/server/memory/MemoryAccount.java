@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 
 /**
  * Divides the smallest server's heap between vehicles and queries. Each may take what the other leaves, but for a part
@@ -29,6 +29,7 @@ public final class MemoryAccount {
             long regionPaths,
             long mostRegionPaths,
             QueryRoom queryRoom,
+            double roomShare,
             QueryLimit queries,
             Headroom headroom,
             boolean refusing) {}
@@ -40,6 +41,8 @@ public final class MemoryAccount {
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
+    private static final int GROWTH_DIVISOR = 20;
+
     static final int USUAL_K = 10;
 
     /** A region takes its room some thousands of paths at a time, and a smaller heap would be all overhead. */
@@ -54,8 +57,10 @@ public final class MemoryAccount {
     private final long heapBytes;
     private volatile Limits limits;
 
-    /** The latest load, divided for so many replicas. */
-    private volatile IntFunction<Limits> limitsWith;
+    /** The latest load, divided for so many replicas and those layouts' counts of shards. */
+    private volatile BiFunction<Integer, List<Integer>, Limits> limitsWith;
+
+    private volatile List<Integer> layouts;
 
     private volatile boolean refused;
     private long refusingUntilMillis;
@@ -65,8 +70,9 @@ public final class MemoryAccount {
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limitsWith = count -> divide(0, 0, 0, false, QueryLoad.NONE, Set.of(), count);
-        limits = limitsWith.apply(replicas());
+        layouts = List.of(config.shards());
+        limitsWith = (count, shards) -> divide(0, 0, 0, false, QueryLoad.NONE, Set.of(), count, shards);
+        limits = limitsWith.apply(replicas(), layouts);
     }
 
     /** Refuses a heap in which a server could not even start. */
@@ -82,7 +88,7 @@ public final class MemoryAccount {
     /**
      * Tells the other servers what this one holds, and divides the heap again. From one thread, a few times a second.
      *
-     * @param fullestShard the most vehicles in a replica here
+     * @param fullestShard the most vehicles in a replica here, were it one of the founding shards
      * @param liveliestShard the most live ones
      * @param roomOfNames the most vehicles whose room a replica's names take
      * @param retiring servers whose heaps no longer count
@@ -103,8 +109,23 @@ public final class MemoryAccount {
                         .unsigned(refusing ? 1 : 0)
                         .unsigned(rounded(roomOfNames))
                         .toArray());
-        limitsWith = count -> divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count);
-        limits = limitsWith.apply(replicas());
+        limitsWith = (count, shards) ->
+                divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring, count, shards);
+        limits = limitsWith.apply(replicas(), layouts);
+    }
+
+    /** Takes the count of shards of each layout that is kept, for the next update. */
+    public void holdLayouts(List<Integer> shards) {
+        layouts = shards;
+    }
+
+    /** Whether the load could still grow a little while the log was held in so many more shards as well. */
+    public boolean hasRoomForLayout(int shards) {
+        Headroom then = limitsWith
+                .apply(replicas(), List.of(layouts.getFirst(), shards))
+                .headroom();
+        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
+                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
     }
 
     private int replicas() {
@@ -113,7 +134,7 @@ public final class MemoryAccount {
 
     /** Why the present load allows no change to so many. More of them take more heap, and plan for more lost servers. */
     public Optional<String> objectionToReplicas(int count) {
-        Headroom then = limitsWith.apply(count).headroom();
+        Headroom then = limitsWith.apply(count, layouts).headroom();
         return count > replicas() && (then.roomForVehicles() == 0 || then.roomForQueries() == 0)
                 ? Optional.of(
                         "with %d replicas the heaps would be full with the present %d vehicles and %d queries: add servers first"
@@ -142,7 +163,8 @@ public final class MemoryAccount {
             boolean refusingHere,
             QueryLoad queries,
             Set<Integer> retiring,
-            int replicas) {
+            int replicas,
+            List<Integer> shards) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         long liveliestShard = ownLiveliestShard;
@@ -169,7 +191,10 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(
-                counted.isEmpty() ? config.members().subList(0, 1) : counted, config.withReplicas(replicas), edges);
+                counted.isEmpty() ? config.members().subList(0, 1) : counted,
+                config.withReplicas(replicas),
+                shards,
+                edges);
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()
@@ -214,6 +239,7 @@ public final class MemoryAccount {
                 Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long)
                         fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
                 grant.room(),
+                footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -238,7 +264,7 @@ public final class MemoryAccount {
         return Math.max(0, usable - (double) footprint.emptyTicksBytes());
     }
 
-    /** The vehicles that one shard may hold. */
+    /** The vehicles that one of the founding shards may hold. */
     public long shardVehicles() {
         return limits.shardVehicles();
     }
@@ -256,6 +282,11 @@ public final class MemoryAccount {
     /** Of this server's region. */
     public QueryRoom queryRoom() {
         return limits.queryRoom();
+    }
+
+    /** The most of all paths and queries that the smallest server's region has room for now. It may be more than 1. */
+    public double roomShare() {
+        return limits.roomShare();
     }
 
     public QueryLimit queryLimit() {

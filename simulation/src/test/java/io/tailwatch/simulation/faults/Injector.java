@@ -85,11 +85,46 @@ public final class Injector {
         world.after(millis, set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1));
     }
 
+    /** The same, until what it returns is run or all is healed. */
+    public Runnable overloadAll(double factor) {
+        Disturbance period = witness.disturbance("overload", Disturbance.EVERY_SERVER);
+        Runnable undo = set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1);
+        Runnable cure = () -> {
+            undo.run();
+            period.toMs = world.millis();
+        };
+        cures.add(cure);
+        return () -> {
+            if (cures.remove(cure)) {
+                cure.run();
+            }
+        };
+    }
+
     /** Cuts links between servers of which all keep a majority. No seed draws this, since that would change every seed's plan. */
     public void cutApart(Wires.Cut cut, double millis) {
         witness.disturbance("a cut", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;
         wires.cut(cut);
         world.after(millis, during(cluster.ids(), () -> wires.mend(cut)));
+    }
+
+    /** Lets none of the group's messages pass. */
+    public void silence(int group, double millis) {
+        if (!healed) {
+            world.trace("FAULT silence of %s for %.0f ms".formatted(Groups.name(group), millis));
+            Disturbance period = witness.disturbance("a silence", Disturbance.EVERY_SERVER);
+            Runnable undo = cluster.consensus.silence(group);
+            Runnable cure = () -> {
+                undo.run();
+                period.toMs = world.millis();
+            };
+            cures.add(cure);
+            world.after(millis, () -> {
+                if (cures.remove(cure)) {
+                    cure.run();
+                }
+            });
+        }
     }
 
     public void loseMessages(double share, double millis) {
