@@ -95,7 +95,7 @@ paths:
   /v1/log/shards/{shard}:
     get:
       operationId: readShard
-      summary: One shard's saved positions of each tick, as it is sealed. It ends after the cluster's last tick.
+      summary: One founding shard's saved positions of each tick, as it is sealed, also after resharding. It ends after the cluster's last tick.
       security: [{}, token: [export]]
       parameters:
         - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -1035,11 +1035,26 @@ components:
               replicas: {type: array, items: {type: integer}}
               generation: {type: integer}
               first_tick: {type: integer, format: int64, description: That of this generation.}
+        resharding:
+          title: Resharding
+          description: The new shards that the log is being copied into, and their first tick once that is decided.
+          type: [object, 'null']
+          additionalProperties: true
+          properties: {shards: {type: integer}, first_tick: {type: [integer, 'null'], format: int64}}
         map:
           title: RegionMap
           type: [object, 'null']
           additionalProperties: true
           properties: {number: {type: integer, format: int64}, servers: {type: array, items: {type: integer}}}
+        teams:
+          title: Teams
+          type: object
+          additionalProperties: true
+          properties:
+            count: {type: integer}
+            servers: {type: array, items: {type: array, items: {type: integer}}}
+            limit: {type: string, description: 'Why there are no more, as a word.'}
+            why: {type: string}
         headroom:
           title: Headroom
           type: object

@@ -1,6 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
@@ -71,13 +72,16 @@ final class Transition {
             case Command.Publish publish -> draft.clusterState = draft.clusterState.publishing(publish);
             case Command.Rewind(long tick) -> draft.clusterState = draft.clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) ->
-                draft.clusterState = draft.clusterState.planning(plan, recovery);
+                change(draft.clusterState.teams().planning(plan, recovery, draft.fixedThrough()));
+            case Command.EndTeam(int team, long fromTick) ->
+                change(draft.clusterState.teams().ending(team, fromTick));
             case Command.SetBackfill _ -> {}
             case Command.Suspend(int shard, int generation, int unusedTicks) ->
                 change(shard, line -> line.suspending(generation, draft.fixedThrough(), unusedTicks));
             case Command.Resume(int shard, int generation) -> change(shard, line -> line.resuming(generation));
             case Command.Renew(int shard, int generation, var founders) ->
                 change(shard, line -> line.renewing(generation, founders, draft.fixedThrough()));
+            case Command.OfResharding step -> draft.clusterState = draft.clusterState.with(resharding(step));
             case Command.Limit(long tick, String successor, var urls) ->
                 change(tenure().limiting(tick, successor, urls, draft.fixedThrough()));
             case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
@@ -127,6 +131,10 @@ final class Transition {
         return draft.tenure();
     }
 
+    private void change(Teams next) {
+        draft.clusterState = draft.clusterState.with(next);
+    }
+
     private void change(Tenure next) {
         draft.change(next);
     }
@@ -134,6 +142,21 @@ final class Transition {
     private void change(int shard, UnaryOperator<ShardLine> step) {
         draft.clusterState =
                 draft.clusterState.with(draft.clusterState.generations().changing(shard, step));
+    }
+
+    /** A layout and another cluster are never both about to take over. */
+    private Generations resharding(Command.OfResharding step) {
+        Generations now = draft.clusterState.generations();
+        long fixed = draft.fixedThrough();
+        boolean mayChange = !draft.manual && tenure().isSteady();
+        return switch (step) {
+            case Command.BeginResharding(int founding, int firstShard, var founders) ->
+                mayChange ? now.beginningToReshard(founding, firstShard, founders, fixed) : now;
+            case Command.AbandonResharding(int firstShard) -> now.abandoning(firstShard, fixed);
+            case Command.CutOver(int firstShard, int unusedTicks) ->
+                mayChange ? now.cuttingOver(firstShard, fixed, unusedTicks) : now;
+            case Command.SettleCopy(int firstShard, boolean whole) -> now.settling(firstShard, whole, fixed);
+        };
     }
 
     private Membership members() {

@@ -2,6 +2,7 @@ package io.tailwatch.consensus.placement;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
@@ -64,19 +65,25 @@ public final class LeaderDirectory {
         kept.current().forEach(group -> assumed.put(group, founding.get(group)));
     }
 
+    /** The listener is run when a server comes or goes, or a leader's claim changes. It must only hand work to a loop. */
+    public static void onNews(Liveness liveness, Runnable listener) {
+        liveness.onVerdict(listener);
+        liveness.onAnnouncement(SUBJECT, listener);
+    }
+
     public KeptGroups kept() {
         return kept;
     }
 
     /** See {@link HostedGroups#host}. */
-    public void keep(Map<Integer, List<Run>> foundersByGroup, Run self) {
+    public void keep(KeptShards shards, Map<Integer, List<Run>> foundersByGroup, Run self) {
         foundersByGroup.forEach((group, founders) -> {
             assumed.putIfAbsent(group, founders.stream().map(Run::server).toList());
             if (founders.contains(self)) {
                 caughtUp.add(group);
             }
         });
-        kept = kept.after(foundersByGroup.keySet());
+        kept = kept.after(shards, foundersByGroup.keySet());
         Stream.of(groups.keySet(), assumed.keySet(), caughtUp).forEach(known -> known.removeIf(kept::isForgotten));
     }
 
@@ -150,9 +157,17 @@ public final class LeaderDirectory {
             }
         }
         // A server can do without a shard that is down, but not without the control group.
-        Predicate<Integer> counts = group -> hasQuorum(group) || (group == Groups.CONTROL && !isVouchedFor.test(group));
+        Predicate<Integer> counts =
+                group -> hasQuorum(group, this::mayVote) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
                 .noneMatch(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group));
+    }
+
+    /** A server that has just started suspects all that it has yet to meet. */
+    private boolean mayVote(int server) {
+        return liveness.verdict(server) != Liveness.Verdict.LOST
+                || liveness.serves(server)
+                || liveness.standsAside(server);
     }
 
     /** See {@link HostedGroups#absentFrom}. */

@@ -2,6 +2,7 @@ package io.tailwatch.log.assembly;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.Slice;
@@ -50,6 +51,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Poller;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
@@ -215,7 +217,7 @@ public final class ShardedLog implements PositionLog {
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);
         var filler = new Filler(parts, sliceReads, leaders, () -> searchedThrough, this::tendSeals);
-        parts.loop().every(TEND_READS, () -> {
+        pollReads(() -> {
             absence.review();
             service.review();
             reader.tend();
@@ -230,6 +232,26 @@ public final class ShardedLog implements PositionLog {
                                 .mapToLong(Scratch::heldBytes)
                                 .summaryStatistics()));
         parts.loop().execute(this::tendSeals);
+    }
+
+    private void pollReads(Runnable tend) {
+        var poller = new Poller(parts.loop(), parts::nanos, TEND_READS, tend, this::millisWithoutReads);
+        reader.onRead(poller::review);
+        parts.clock().onUnscheduledClose(poller::alert);
+        LeaderDirectory.onNews(parts.liveness(), poller::alert);
+        poller.alert();
+    }
+
+    /** Between a tick's searches and the next close, only the {@link ReadWarmer} has work. */
+    private long millisWithoutReads() {
+        TickClock clock = parts.clock();
+        long closed = clock.closed();
+        boolean waits = searchedThrough < closed || reader.isWaiting() || service.isWaiting();
+        if (waits || clock.manual() || shards.layouts().newest().isCopying()) {
+            return 0;
+        }
+        long untilWarming = ReadWarmer.earliestMillis(clock.schedule()) - clock.millisSinceClose(closed);
+        return untilWarming > 0 ? untilWarming : clock.millisUntilCloseOf(closed + 1);
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */

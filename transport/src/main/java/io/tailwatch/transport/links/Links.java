@@ -20,6 +20,9 @@ import java.util.function.LongSupplier;
 
 /** This server's way to every other member. Network thread only. */
 final class Links implements NoteLinks {
+    /** Echoes and scouts. A lost packet stalls one link. When many are slow it is overload, and checks add to that. */
+    private static final int CHECKS_A_STEP = 2;
+
     final FailureDetector detector;
     final Founding founding;
     final Incarnations incarnations;
@@ -34,6 +37,7 @@ final class Links implements NoteLinks {
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
+    private int checksLeft;
 
     Links(
             Vertx vertx,
@@ -52,7 +56,8 @@ final class Links implements NoteLinks {
         this.relocations = relocations;
         hadHistory = founding.id() != null;
         detector = newDetector.apply(this);
-        incarnations = new Incarnations(hello.server(), detector, incarnationFile.load(), incarnationFile::save);
+        incarnations =
+                new Incarnations(hello.server(), detector, detector, incarnationFile.load(), incarnationFile::save);
     }
 
     @Override
@@ -121,7 +126,26 @@ final class Links implements NoteLinks {
     void step() {
         follow(detector.members());
         long now = nanos();
-        byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
+        checksLeft = CHECKS_A_STEP;
+        byServer.values().forEach(route -> route.step(now));
+        overdue.removeIf(this::check);
+    }
+
+    /** False if it must wait for a later step. */
+    private boolean check(int server) {
+        Route route = byServer.get(server);
+        if (route == null || !detector.isUp(server) || !route.isUnproven()) {
+            return true;
+        }
+        boolean allowed = takeCheck();
+        if (allowed) {
+            route.suspect();
+        }
+        return allowed;
+    }
+
+    boolean takeCheck() {
+        return checksLeft-- > 0;
     }
 
     Optional<Route> to(int server) {
