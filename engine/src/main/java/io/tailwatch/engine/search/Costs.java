@@ -33,17 +33,23 @@ final class Costs {
     /** At least, for a search that did not get far enough to tell. */
     private static final int BROKEN_OFF = 1_000_000;
 
+    /** Usual trackers cost about the same, and reading them all took a region of 200,000 over a tenth of a tick. */
+    private static final int MOST_SAMPLED = 1 << 15;
+
     private Costs() {}
 
     static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers, Forest forest) {
         float[] costs = new float[paths.slotCount()];
         float shared = 0;
         float unplaced = 0;
-        for (Tracker tracker : trackers) {
-            if (tracker.searchedTick >= paths.tick() - 1) {
-                float left = charge(tracker, horizon, costs);
-                shared += Math.min(left, MOST_DISMISSED);
-                unplaced += Math.max(0, left - MOST_DISMISSED);
+        int stride = Math.ceilDiv(trackers.length + 1, MOST_SAMPLED);
+        for (int i = 0; i < trackers.length; i++) {
+            Tracker tracker = trackers[i];
+            int weight = !tracker.isUsual() ? 1 : i % stride == 0 ? stride : 0;
+            if (weight > 0 && tracker.searchedTick >= paths.tick() - 1) {
+                float left = charge(tracker, horizon, weight, costs);
+                shared += weight * Math.min(left, MOST_DISMISSED);
+                unplaced += weight * Math.max(0, left - MOST_DISMISSED);
             }
         }
         float placed = 0;
@@ -82,21 +88,21 @@ final class Costs {
     }
 
     /** A rider in another region leaves its upkeep to the paths that it came here for. Returns it if there are none. */
-    private static float charge(Tracker tracker, Horizon horizon, float[] costs) {
+    private static float charge(Tracker tracker, Horizon horizon, int weight, float[] costs) {
         Forecast forecast = tracker.forecast;
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.trackedCount() : cursor.keptCount();
         float upkeep = cursor == null ? upkeep(forecast, horizon) : cursor.nanos();
         float each = cursor == null ? TRACKED : 0;
         if (tracker.rider.slot() != Engine.ABSENT) {
-            costs[tracker.rider.slot()] += upkeep;
+            costs[tracker.rider.slot()] += weight * upkeep;
         } else if (count == 0) {
             return upkeep + PROBE;
         } else {
             each += (upkeep + PROBE) / count;
         }
         for (int i = 0; i < count; i++) {
-            costs[cursor == null ? forecast.slotOfCandidate(i) : cursor.keptSlot(i)] += each;
+            costs[cursor == null ? forecast.slotOfCandidate(i) : cursor.keptSlot(i)] += weight * each;
         }
         return 0;
     }
