@@ -26,8 +26,12 @@ import java.util.function.Consumer;
 
 /** One run: starts a cluster under load, injects faults, heals them all, demands recovery, and checks the history. */
 final class Simulation {
-    /** @param digest equal for two runs only if the same things happened at the same times */
-    record Outcome(Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest) {
+    /**
+     * @param digest equal for two runs only if the same things happened at the same times
+     * @param computedTwice see {@link TeamCheck#computedTwice}
+     */
+    record Outcome(
+            Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest, int computedTwice) {
         @Override
         public String toString() {
             return "Seed %d broke %s\n%s\n%s".formatted(scenario.seed(), broken, scenario, report);
@@ -66,11 +70,15 @@ final class Simulation {
     private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
     private final Relapses relapses = new Relapses();
+    private final TeamCheck teams = new TeamCheck();
 
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
         this.scenario = scenario;
         world = new World(scenario.seed(), trace);
-        cluster = new SimulatedCluster(world, scenario.config(), seams);
+        cluster = new SimulatedCluster(
+                world,
+                scenario.config(),
+                teams.listening(scenario.script().allowsTeams() ? seams : OneTeam.beside(seams)));
         crew = new Crew(cluster, this::record);
         exports = new Exports(crew);
     }
@@ -95,7 +103,12 @@ final class Simulation {
             simulation.exports.check(simulation.history, findings);
             lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(
-                    scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
+                    scenario,
+                    findings.broken(),
+                    findings.report(),
+                    simulation.history,
+                    simulation.world.digest(),
+                    simulation.teams.computedTwice());
         } catch (World.Broken | RuntimeException | AssertionError failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
@@ -104,7 +117,8 @@ final class Simulation {
                     Set.of(Rule.UNEXPECTED),
                     report.toString(),
                     simulation.history,
-                    simulation.world.digest());
+                    simulation.world.digest(),
+                    simulation.teams.computedTwice());
         }
     }
 
@@ -118,6 +132,7 @@ final class Simulation {
         world.every(500, () -> {
             cluster.observe(this::record);
             relapses.look(cluster);
+            teams.look(cluster);
         });
         scenario.script().play(crew, injector);
         injector.heal();
@@ -147,6 +162,7 @@ final class Simulation {
         }
         // The last client may have heard of an expiry that the successions have yet to see.
         world.run(LOOK_MILLIS);
+        teams.breaches().forEach(this::complain);
         return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
@@ -39,6 +40,11 @@ public record TickParts(
 
     Window window() {
         return new Window(config.window());
+    }
+
+    /** The plan of this server's team. There must be one. */
+    MapPlan planAt(long tick) {
+        return control.clusterState().teams().planOf(peers.self(), tick).orElseThrow();
     }
 
     Layout layoutAt(long tick) {
