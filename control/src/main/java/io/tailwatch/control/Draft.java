@@ -5,6 +5,7 @@ import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ControlState} that a {@link Transition} is making, and the steps that its commands share. */
@@ -41,7 +42,7 @@ final class Draft {
 
     ControlState state() {
         return new ControlState(
-                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries, rows, copied);
+                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries.settled(), rows, copied);
     }
 
     Savepoint savepoint() {
@@ -173,8 +174,15 @@ final class Draft {
 
     /** A copy that comes after its own change, or a later one, notes nothing: it would turn away the next. */
     void noteChange(long key, @Nullable Long since) {
-        if (since != null && !changes.changedSince(key, since)) {
-            changes = changes.with(new RecentChanges.Change(key, version, fixedThrough()));
+        noteChanges(LongStream.of(key), since);
+    }
+
+    void noteChanges(LongStream keys, @Nullable Long since) {
+        if (since != null) {
+            changes = changes.with(keys.distinct()
+                    .filter(key -> !changes.changedSince(key, since))
+                    .mapToObj(key -> new RecentChanges.Change(key, version, fixedThrough()))
+                    .toList());
         }
     }
 }

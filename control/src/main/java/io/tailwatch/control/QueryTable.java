@@ -45,11 +45,11 @@ final class QueryTable {
 
     // Assigned only in a copy that nobody else has seen yet.
     private SortedTree<StoredQuery> byId;
-    private SortedTree<StoredQuery> byFeed;
-    private SortedTree<StoredQuery> byRider;
-    private SortedTree<StoredQuery> byStart;
+    private BufferedTree<StoredQuery> byFeed;
+    private BufferedTree<StoredQuery> byRider;
+    private BufferedTree<StoredQuery> byStart;
     /** Only those that have an end. */
-    private SortedTree<StoredQuery> byEnd;
+    private BufferedTree<StoredQuery> byEnd;
 
     private int ids;
     private int withAnEnd;
@@ -70,10 +70,10 @@ final class QueryTable {
         this.forgetting = forgetting;
         this.forgottenThrough = forgottenThrough;
         byId = SortedTree.of(BY_ID, all);
-        byFeed = SortedTree.of(BY_FEED, all);
-        byRider = SortedTree.of(BY_RIDER, all);
-        byStart = SortedTree.of(BY_START, all);
-        byEnd = SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList());
+        byFeed = new BufferedTree<>(SortedTree.of(BY_FEED, all));
+        byRider = new BufferedTree<>(SortedTree.of(BY_RIDER, all));
+        byStart = new BufferedTree<>(SortedTree.of(BY_START, all));
+        byEnd = new BufferedTree<>(SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList()));
         for (StoredQuery query : all) {
             ids += query.generation() == 0 ? 1 : 0;
             count(query, 1);
@@ -104,6 +104,12 @@ final class QueryTable {
 
     private static int placeIn(long from, long through, long value) {
         return value < from ? -1 : value > through ? 1 : 0;
+    }
+
+    /** Call it before another thread may have the table. */
+    QueryTable settled() {
+        List.of(byFeed, byRider, byStart, byEnd).forEach(BufferedTree::read);
+        return this;
     }
 
     int ids() {
@@ -153,7 +159,7 @@ final class QueryTable {
     }
 
     List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
-        List<StoredQuery> held = byFeed.listOf(query -> compareFeeds(query.feed(), feed));
+        List<StoredQuery> held = byFeed.read().listOf(query -> compareFeeds(query.feed(), feed));
         int[] covering = new int[held.size()];
         int count = 0;
         // A short loop without a branch, so that the cache misses overlap.
@@ -172,7 +178,7 @@ final class QueryTable {
     /** The first so many of a feed's queries after that id that pass the test, and any more with the last one's id. */
     List<StoredQuery> inFeed(String feed, long afterId, int limit, Predicate<StoredQuery> test) {
         List<StoredQuery> found = new ArrayList<>();
-        byFeed.scan(
+        byFeed.read().scan(
                 query -> query.feed().equals(feed)
                         ? (query.id() > afterId ? 0 : -1)
                         : query.feed().compareTo(feed),
@@ -228,7 +234,7 @@ final class QueryTable {
 
     List<Query> ofRider(long rider, long tick) {
         List<Query> found = new ArrayList<>(0);
-        byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {
+        byRider.read().forEachIn(query -> Long.compare(query.rider(), rider), query -> {
             if (query.covers(tick)) {
                 found.add(query.numbered());
             }
@@ -239,7 +245,7 @@ final class QueryTable {
 
     boolean hasRider(long rider, long tick) {
         boolean[] found = {false};
-        byRider.scan(query -> Long.compare(query.rider(), rider), query -> {
+        byRider.read().scan(query -> Long.compare(query.rider(), rider), query -> {
             found[0] = query.covers(tick);
             return !found[0];
         });
@@ -248,13 +254,13 @@ final class QueryTable {
 
     /** Of a query that stands, or whose last tick is the one under way. */
     boolean hasRider(long rider) {
-        StoredQuery lastToEnd = byRider.lastIn(query -> Long.compare(query.rider(), rider));
+        StoredQuery lastToEnd = byRider.read().lastIn(query -> Long.compare(query.rider(), rider));
         return lastToEnd != null && (lastToEnd.lastTick() > fixedThrough || lastToEnd.covers(fixedThrough));
     }
 
     /** A rider may come more than once. */
     void forEachRider(long tick, LongConsumer riders) {
-        byRider.forEachIn(_ -> 0, query -> {
+        byRider.read().forEachIn(_ -> 0, query -> {
             if (query.covers(tick)) {
                 riders.accept(query.rider());
             }
@@ -263,7 +269,7 @@ final class QueryTable {
 
     /** Visits at least the riders of the queries that it holds and the other does not. */
     void forEachRiderAddedSince(QueryTable other, LongConsumer riders) {
-        byStart.forEachNotIn(other.byStart, query -> riders.accept(query.rider()));
+        byStart.read().forEachNotIn(other.byStart.read(), query -> riders.accept(query.rider()));
     }
 
     /** Visits at least those whose queries differ between a tick and a later one. False if it no longer knows. */
@@ -272,8 +278,8 @@ final class QueryTable {
             return false;
         }
         Consumer<StoredQuery> visitor = query -> riders.accept(query.rider());
-        byStart.forEachIn(query -> placeIn(fromTick + 1, toTick, query.firstTick()), visitor);
-        byEnd.forEachIn(query -> placeIn(fromTick, toTick - 1, query.lastTick()), visitor);
+        byStart.read().forEachIn(query -> placeIn(fromTick + 1, toTick, query.firstTick()), visitor);
+        byEnd.read().forEachIn(query -> placeIn(fromTick, toTick - 1, query.lastTick()), visitor);
         return true;
     }
 
@@ -284,7 +290,7 @@ final class QueryTable {
         }
         QueryTable next = new QueryTable(this);
         next.fixedThrough = tick;
-        byEnd.forEachIn(
+        byEnd.read().forEachIn(
                 query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
                 query -> next.load = next.load.plus(query.ending()));
         return next;
@@ -348,7 +354,7 @@ final class QueryTable {
     }
 
     List<StoredQuery> startingFrom(long tick) {
-        return byStart.listOf(query -> query.firstTick() < tick ? -1 : 0);
+        return byStart.read().listOf(query -> query.firstTick() < tick ? -1 : 0);
     }
 
     QueryTable changing(StoredQuery query, StoredQuery into) {
@@ -372,17 +378,19 @@ final class QueryTable {
     QueryTable forgettingEndedBefore(
             long tick, long spareTick, int most, BiConsumer<StoredQuery, QueryTable> beforeEach) {
         QueryTable next = new QueryTable(this);
-        for (int left = most; left > 0; left--) {
-            StoredQuery oldest = next.byEnd.first();
-            if (oldest == null
-                    || (oldest.lastTick() != next.forgetting
-                            && oldest.lastTick() >= (next.withAnEnd <= SPARE_ENDED ? spareTick : tick))) {
-                next.forgetting = NO_TICK;
-                break;
+        int[] left = {most};
+        byEnd.read().scan(_ -> 0, oldest -> {
+            boolean due = left[0] > 0
+                    && (oldest.lastTick() == next.forgetting
+                            || oldest.lastTick() < (next.withAnEnd <= SPARE_ENDED ? spareTick : tick));
+            if (due) {
+                beforeEach.accept(oldest, next);
+                next.forget(oldest);
+                left[0]--;
             }
-            beforeEach.accept(oldest, next);
-            next.forget(oldest);
-        }
+            return due;
+        });
+        next.forgetting = left[0] > 0 ? NO_TICK : next.forgetting;
         return next;
     }
 

@@ -1,11 +1,13 @@
 package io.tailwatch.control;
 
+import io.tailwatch.control.SortedTree.Edit;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -82,13 +84,18 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
         return forgotten > version || (known != null && known.version() > version);
     }
 
-    RecentChanges with(Change latest) {
-        Change known = byKey.lastIn(change -> BY_KEY.compare(change, latest));
+    /** Their keys must differ. */
+    RecentChanges with(List<Change> latest) {
+        return replacing(
+                latest.stream().map(change -> of(change.key())).filter(Objects::nonNull).toList(), latest, forgotten);
+    }
+
+    private RecentChanges replacing(List<Change> old, List<Change> latest, long newestForgotten) {
+        List<Edit<Change>> edits = new ArrayList<>();
+        old.forEach(change -> edits.add(new Edit<>(change, false)));
+        latest.forEach(change -> edits.add(new Edit<>(change, true)));
         return new RecentChanges(
-                byKey.with(latest),
-                (known == null ? byAge : byAge.without(known)).with(latest),
-                known == null ? size + 1 : size,
-                forgotten);
+                byKey.edited(edits), byAge.edited(edits), size - old.size() + latest.size(), newestForgotten);
     }
 
     /** In order of key. */
@@ -103,25 +110,18 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
     RecentChanges copying(List<Change> theirs, long forgottenThere) {
         RecentChanges all = new RecentChanges(byKey, byAge, size, Math.max(forgotten, forgottenThere));
         for (Change change : theirs) {
-            all = all.with(change);
+            all = all.with(List.of(change));
         }
         return all;
     }
 
     RecentChanges forgettingBefore(long tick, int most) {
-        RecentChanges rest = this;
-        while (rest.size > Math.max(SPARE, size - most)) {
-            Change oldest = rest.byAge.first();
-            if (oldest == null || (oldest.tick() >= tick && rest.size <= MOST)) {
-                break;
-            }
-            rest = new RecentChanges(
-                    rest.byKey.without(oldest),
-                    rest.byAge.without(oldest),
-                    rest.size - 1,
-                    Math.max(rest.forgotten, oldest.version()));
-        }
-        return rest;
+        List<Change> old = new ArrayList<>();
+        byAge.scan(_ -> 0, oldest -> {
+            int left = size - old.size();
+            return left > Math.max(SPARE, size - most) && (oldest.tick() < tick || left > MOST) && old.add(oldest);
+        });
+        return old.isEmpty() ? this : replacing(old, List.of(), Math.max(forgotten, old.getLast().version()));
     }
 
     void write(ByteWriter out) {

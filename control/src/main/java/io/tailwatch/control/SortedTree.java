@@ -21,6 +21,9 @@ final class SortedTree<T> {
     private static final int MAX_WIDTH = 48;
     private static final Node EMPTY = new Node(new Object[0], null);
 
+    /** Puts the item in the place of one that is equal in order, or else takes that one out. */
+    record Edit<T>(T item, boolean puts) {}
+
     /** A leaf holds items. Any other node holds the first item of each child. */
     private record Node(Object[] items, Node @Nullable [] children) {
         static Node over(Node[] children) {
@@ -75,6 +78,72 @@ final class SortedTree<T> {
 
     SortedTree<T> without(T item) {
         return new SortedTree<>(order, changed(root, item, EMPTY.items()));
+    }
+
+    /** As if they were made in turn. */
+    SortedTree<T> edited(List<Edit<T>> edits) {
+        List<Edit<T>> sorted = new ArrayList<>(edits);
+        sorted.sort((a, b) -> order.compare(a.item, b.item));
+        return edits.isEmpty() ? this : new SortedTree<>(order, edited(root, sorted));
+    }
+
+    private Node edited(Node node, List<Edit<T>> sorted) {
+        Node[] children = node.children();
+        if (children == null) {
+            return editedLeaf(node, sorted);
+        }
+        List<Object> firsts = new ArrayList<>(children.length + 1);
+        List<Node> made = new ArrayList<>(children.length + 1);
+        int copied = 0;
+        for (int from = 0, to; from < sorted.size(); from = to) {
+            int at = Math.max(0, countNotAfter(node, sorted.get(from).item) - 1);
+            to = at + 1 == children.length ? sorted.size() : from + 1;
+            while (to < sorted.size() && order.compare(sorted.get(to).item, itemOf(node, at + 1)) < 0) {
+                to++;
+            }
+            Node[] parts = edited(children[at], sorted.subList(from, to)).parts();
+            addRange(node.items(), copied, at, firsts);
+            addRange(children, copied, at, made);
+            Collections.addAll(firsts, firstsOf(parts));
+            Collections.addAll(made, parts);
+            copied = at + 1;
+        }
+        addRange(node.items(), copied, children.length, firsts);
+        addRange(children, copied, children.length, made);
+        return new Node(firsts.toArray(), made.toArray(Node[]::new));
+    }
+
+    private Node editedLeaf(Node leaf, List<Edit<T>> sorted) {
+        List<Object> items = new ArrayList<>(leaf.items().length + sorted.size());
+        int copied = 0;
+        for (int i = 0; i < sorted.size(); i++) {
+            Edit<T> edit = sorted.get(i);
+            if (i + 1 == sorted.size() || order.compare(edit.item, sorted.get(i + 1).item) != 0) {
+                int notAfter = countNotAfter(leaf, edit.item);
+                addRange(leaf.items(), copied, placeOf(leaf, edit.item, notAfter), items);
+                copied = notAfter;
+                if (edit.puts) {
+                    items.add(edit.item);
+                }
+            }
+        }
+        addRange(leaf.items(), copied, leaf.items().length, items);
+        return new Node(items.toArray(), null);
+    }
+
+    private static <E> void addRange(E[] array, int from, int to, List<E> list) {
+        for (int i = from; i < to; i++) {
+            list.add(array[i]);
+        }
+    }
+
+    private int countNotAfter(Node node, T key) {
+        return countBelow(node, item -> order.compare(item, key), 1);
+    }
+
+    /** Where a leaf has the key, or would have it. */
+    private int placeOf(Node leaf, T key, int notAfter) {
+        return notAfter > 0 && order.compare(itemOf(leaf, notAfter - 1), key) == 0 ? notAfter - 1 : notAfter;
     }
 
     @Nullable
@@ -185,11 +254,10 @@ final class SortedTree<T> {
 
     @SuppressWarnings("ReferenceEquality")
     private Node changed(Node node, T key, Object[] replacement) {
-        int notAfter = countBelow(node, item -> order.compare(item, key), 1);
+        int notAfter = countNotAfter(node, key);
         Node[] children = node.children();
         if (children == null) {
-            boolean found = notAfter > 0 && order.compare(itemOf(node, notAfter - 1), key) == 0;
-            return new Node(spliced(node.items(), found ? notAfter - 1 : notAfter, notAfter, replacement), null);
+            return new Node(spliced(node.items(), placeOf(node, key, notAfter), notAfter, replacement), null);
         }
         int at = Math.max(0, notAfter - 1);
         Node[] parts = changed(children[at], key, replacement).parts();

@@ -49,7 +49,8 @@ record StoredQuery(
                 query.rider(),
                 (byte) query.k(),
                 query.measure(),
-                query.feed(),
+                // Each request brings a copy of its own, which would take nearly as much as the query.
+                query.feed().intern(),
                 query.exclude().isEmpty()
                         ? NOBODY
                         : query.exclude().stream().mapToLong(Long::longValue).toArray(),

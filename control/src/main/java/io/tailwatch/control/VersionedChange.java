@@ -133,8 +133,8 @@ final class VersionedChange {
             ticks[2 * i] = stored.firstTickToTell(draft.clusterState);
             ticks[2 * i + 1] = stored.lastTick();
             addedVersions[i] = stored.addedVersion();
-            draft.noteChange(stored.id(), since);
         }
+        draft.noteChanges(wanted.stream().mapToLong(Query::id), since);
         return CommandReply.added(draft.version, ticks, addedVersions);
     }
 

@@ -189,7 +189,7 @@ class QueryCopyTest {
 
     @Test
     void aChangeThatThePredecessorHasForgottenStillTurnsAwayOlderOnes() {
-        var listed = RecentChanges.NONE.with(new RecentChanges.Change(7, 10, 0));
+        var listed = RecentChanges.NONE.with(List.of(new RecentChanges.Change(7, 10, 0)));
 
         assertThat(listed.copying(List.of(), 50).changedSince(7, 20)).isTrue();
     }

@@ -18,6 +18,34 @@ class SortedTreeTest {
         return items;
     }
 
+    /** Items are equal in order if their tens are, so an edit may replace one by another. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100, 20_000})
+    void bufferedEditsEqualThoseMadeInTurnAndLeaveOldCopiesAlone(int keys) {
+        Random random = new Random(keys);
+        SortedTree<Integer> inTurn = SortedTree.of(Comparator.comparingInt(item -> item / 10), List.of());
+        BufferedTree<Integer> buffered = new BufferedTree<>(inTurn);
+        for (int round = 0; round < 200; round++) {
+            BufferedTree<Integer> before = buffered;
+            List<Integer> itemsBefore = list(inTurn, _ -> 0);
+            int putsInTen = 5 * random.nextInt(3);
+            int from = random.nextBoolean() ? 0 : random.nextInt(keys);
+            for (int left = random.nextInt(1 << random.nextInt(16)); left >= 0; left--) {
+                int item = random.nextInt(10 * from, 10 * keys);
+                boolean puts = random.nextInt(10) < putsInTen;
+                inTurn = puts ? inTurn.with(item) : inTurn.without(item);
+                buffered = puts ? buffered.with(item) : buffered.without(item);
+            }
+            if (round % 3 > 0) {
+                ToIntFunction<Integer> range = item -> item / 10 < from ? -1 : item / 10 > from + 70 ? 1 : 0;
+                assertThat(list(buffered.read(), _ -> 0)).isEqualTo(list(inTurn, _ -> 0));
+                assertThat(list(buffered.read(), range)).isEqualTo(list(inTurn, range));
+                assertThat(buffered.read().first()).isEqualTo(inTurn.first());
+                assertThat(list(before.read(), _ -> 0)).isEqualTo(itemsBefore);
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 100, 20_000})
     void agreesWithATreeSetAsItGrowsAndEmptiesAndLeavesOldCopiesAlone(int values) {

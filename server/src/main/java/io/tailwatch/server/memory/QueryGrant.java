@@ -16,7 +16,10 @@ record QueryGrant(QueryRoom room, double beyondCharge) {
         double charged = (double) footprint.queryRoomBytes(queries);
         double kept = (double) footprint.keptBytes(queries);
         double offered = Math.max(0, spare / 2);
-        double taken = Math.min(offered, charged / footprint.queryShare() - charged);
+        // A query stops standing two ticks before its last search.
+        long ended = queries.held() - queries.standing();
+        var searched = new QueryLoad(queries.held(), queries.held(), queries.sumOfK() + MemoryAccount.USUAL_K * ended);
+        double taken = Math.min(offered, (double) footprint.queryRoomBytes(searched) / footprint.queryShare() - charged);
         // With a long window a rider's path is larger than what searches keep, and the difference was charged besides.
         double besides = Math.max(0, (double) (queries.standing() * footprint.bytesPerVehicle()) - kept);
         double lacking = Math.clamp(-spare, 0, besides + charged);

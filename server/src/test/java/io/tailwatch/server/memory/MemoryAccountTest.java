@@ -177,6 +177,15 @@ class MemoryAccountTest {
                 .isGreaterThan(200_000 * (each + PredictingEngine.usualBytesPerWatch(10)));
     }
 
+    @Test
+    void queriesThatAllEndTogetherKeepTheirRoomForTheirLastTicks() {
+        MemoryAccount account = ofMachines(5);
+        account.update(3_900_000 / 5, 3_300_000 / 5, 0, new QueryLoad(1_200_000, 0, 0), Set.of());
+
+        assertThat(account.queryRoom().bytes())
+                .isGreaterThan(1_000_000 / 4 * (QueryRoom.ownBytes(60, 10) + PredictingEngine.usualBytesPerWatch(10)));
+    }
+
     @ParameterizedTest
     @CsvSource({"1", "10", "100"})
     void ridersThatPassAFullLogTakeTheirRoomFromWhatSearchesKeep(int k) {
