@@ -2,6 +2,7 @@ package io.tailwatch.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.consensus.disk.DataStamp;
@@ -275,7 +276,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Tells these servers which groups the control log keeps. */
     void host(Map<Integer, List<Run>> foundersByGroup, int... servers) {
-        Arrays.stream(servers).forEach(server -> get(server).host(foundersByGroup));
+        host(KeptShards.atFounding(config.shards()), foundersByGroup, servers);
+    }
+
+    void host(KeptShards shards, Map<Integer, List<Run>> foundersByGroup, int... servers) {
+        Arrays.stream(servers).forEach(server -> get(server).host(shards, foundersByGroup));
     }
 
     List<Run> runsOf(int... servers) {
