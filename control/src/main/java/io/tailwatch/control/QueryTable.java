@@ -31,7 +31,7 @@ final class QueryTable {
 
     private static final Comparator<StoredQuery> BY_ID =
             (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
-    private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
+    private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(a.feed().compareTo(b.feed()), a, b);
     private static final Comparator<StoredQuery> BY_RIDER = (a, b) -> thenById(
             a.rider() != b.rider() ? Long.compare(a.rider(), b.rider()) : Long.compare(a.lastTick(), b.lastTick()),
             a,
@@ -98,10 +98,6 @@ final class QueryTable {
         return order != 0 ? order : BY_ID.compare(a, b);
     }
 
-    private static int compareFeeds(String a, String b) {
-        return a.equals(b) ? 0 : a.compareTo(b);
-    }
-
     private static int placeIn(long from, long through, long value) {
         return value < from ? -1 : value > through ? 1 : 0;
     }
@@ -159,7 +155,7 @@ final class QueryTable {
     }
 
     List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
-        List<StoredQuery> held = byFeed.read().listOf(query -> compareFeeds(query.feed(), feed));
+        List<StoredQuery> held = byFeed.read().listOf(query -> query.feed().compareTo(feed));
         int[] covering = new int[held.size()];
         int count = 0;
         // A short loop without a branch, so that the cache misses overlap.

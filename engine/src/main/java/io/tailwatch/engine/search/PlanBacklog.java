@@ -1,7 +1,6 @@
 package io.tailwatch.engine.search;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,8 +13,7 @@ final class PlanBacklog {
 
     /** One thread's. */
     final class Lists {
-        private final List<ObjectArrayList<Tracker>> byKind =
-                List.of(ObjectArrayList.wrap(new Tracker[0]), ObjectArrayList.wrap(new Tracker[0]));
+        private final List<List<Tracker>> byKind = new ArrayList<>(List.of(new ArrayList<>(), new ArrayList<>()));
 
         void add(Tracker tracker) {
             if (tracker.listedIn != rounds[0] && tracker.listedIn != rounds[1]) {
@@ -28,14 +26,14 @@ final class PlanBacklog {
 
     /** Empties all threads' lists, while none is searching. */
     Tracker[] take(List<Lists> all, boolean alsoLast) {
-        ObjectArrayList<Tracker> taken = ObjectArrayList.wrap(new Tracker[0]);
+        List<Tracker> taken = new ArrayList<>();
         for (int kind = 0; kind <= (alsoLast ? 1 : 0); kind++) {
             rounds[kind] += 2;
             for (Lists lists : all) {
-                taken.addAll(lists.byKind.get(kind));
-                lists.byKind.get(kind).clear();
+                // A new list, since the garbage collector looks at every reference that is stored in an old one.
+                taken.addAll(lists.byKind.set(kind, new ArrayList<>()));
             }
         }
-        return Arrays.copyOf(taken.elements(), taken.size(), Tracker[].class);
+        return taken.toArray(new Tracker[0]);
     }
 }

@@ -28,8 +28,12 @@ public final class Allowance {
         this.room = room;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     public void begin(BooleanSupplier stopsThisSearch) {
-        stop = stopsThisSearch;
+        // Storing any reference has the garbage collector look at the object.
+        if (stop != stopsThisSearch) {
+            stop = stopsThisSearch;
+        }
     }
 
     /** Only for a search that has become long. A short one would lose more by starting again. */

@@ -49,21 +49,12 @@ final class EventDraft {
     /** @param tick null if no vehicle has a name in it */
     EventDraft(PackedEvent event, List<StandingQuery> queries, @Nullable TickNames tick, boolean namesVehicles) {
         this.event = event;
-        this.queries = anyHasNames(queries) ? queries : List.of();
+        this.queries = queries;
         this.tick = tick;
         long[] vehicles = tick != null && namesVehicles ? event.vehicles() : NO_NUMBERS;
         matches = vehicles.length;
-        numbers = tick == null || this.queries.isEmpty() ? vehicles : withThoseOfQueries(vehicles);
+        numbers = tick == null || queries.isEmpty() ? vehicles : withThoseOfQueries(vehicles);
         names = new byte[numbers.length][];
-    }
-
-    private static boolean anyHasNames(List<StandingQuery> queries) {
-        for (StandingQuery standing : queries) {
-            if (!standing.query().names().isEmpty()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private long[] withThoseOfQueries(long[] vehicles) {

@@ -33,12 +33,13 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     /**
      * The queries of one event.
      *
+     * @param named one for each place, or none if no query has a name. The garbage collector would copy them while the results are awaited.
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
     record Line(
-            long tick, List<StandingQuery> queries, int[] places, List<Long> started, int weight, boolean partial) {}
+            long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
@@ -126,17 +127,19 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
 
     private static Line line(
             List<StandingQuery> event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
-        int[] places = new int[event.size()];
+        long[] ids = new long[event.size()];
+        boolean hasNames = false;
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
-        for (int i = 0; i < places.length; i++) {
+        for (int i = 0; i < ids.length; i++) {
             StandingQuery standing = event.get(i);
-            places[i] = queries.add(standing.query().id());
+            ids[i] = standing.query().id();
+            hasNames |= !standing.query().names().isEmpty();
             weight += weight(standing.query());
             if (allStart || standing.firstTick() == tick) {
                 started.add(standing.query().id());
             }
         }
-        return new Line(tick, event, places, started, weight, partial);
+        return new Line(tick, hasNames ? event : List.of(), queries.addAll(ids), started, weight, partial);
     }
 }

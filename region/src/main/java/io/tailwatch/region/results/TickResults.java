@@ -272,6 +272,10 @@ public final class TickResults {
         }
         ByteWriter out = ByteWriter.ofSize(size);
         int[] startsInEvent = new int[places.length];
+        // Records lie in the order of their search. A short loop fetches each one's lines, so that their cache misses overlap.
+        for (int i = 0; i < places.length; i++) {
+            startsInEvent[i] = touch(records[places[i]]);
+        }
         for (int i = 0; i < places.length; i++) {
             int place = places[i];
             startsInEvent[i] = out.size();
@@ -282,6 +286,15 @@ public final class TickResults {
             }
         }
         return new PackedEvent(tick, deadlineMillis, out.toArray(), startsInEvent, started);
+    }
+
+    private int touch(long record) {
+        if (record == 0) {
+            return 0;
+        }
+        byte[] array = arrayOf(record);
+        int start = (int) record;
+        return array[start] + array[start + lengthOf(record) / 2] + array[start + lengthOf(record) - 1];
     }
 
     private Result missing(int place) {

@@ -34,6 +34,18 @@ public final class WantedQueries {
         return ids.size() - 1;
     }
 
+    /** The same for several. The first loop has no branch, so their cache misses overlap. */
+    public int[] addAll(long[] several) {
+        int[] places = new int[several.length];
+        for (int i = 0; i < places.length; i++) {
+            places[i] = (int) table[homeOf(several[i]) + 1];
+        }
+        for (int i = 0; i < places.length; i++) {
+            places[i] = add(several[i]);
+        }
+        return places;
+    }
+
     private void enter(int place) {
         int at = find(idAt(place));
         table[at] = idAt(place);

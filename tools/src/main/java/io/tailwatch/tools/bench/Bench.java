@@ -42,6 +42,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,6 +55,9 @@ public final class Bench {
     }
 
     private static final int QUERY_LEAD_TICKS = 3;
+
+    /** A crowd's rides do not wait for each other's answers. */
+    private static final int QUERY_SENDERS = 4;
     private static final long COST_POLL_TICKS = 10;
     private static final Duration LAST_RESULTS_PATIENCE = Duration.ofMinutes(2);
 
@@ -145,7 +149,7 @@ public final class Bench {
                 var _ = start(threads, resender::work);
             }
             NavigableMap<Long, List<Query>> unstarted = plan.byFirstTick();
-            start(unstarted.headMap(plan.firstTick(), true));
+            start(unstarted.headMap(plan.firstTick(), true), threads);
             plan.feeds()
                     .forEach(feed -> subscriptions.add(
                             client.subscribeToFeed(feed, plan.firstTick(), plan.lastTick(), this::received)));
@@ -210,15 +214,15 @@ public final class Bench {
     }
 
     /** Once for each tick: starts the queries that are due, gathers costs and shows progress. */
-    private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
-            throws InterruptedException {
+    private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, ExecutorService threads)
+            throws InterruptedException, ExecutionException {
         try (ProgressBar progress = new ProgressBar("Tick", workload.allTicks())) {
             // It may be ticks behind when the load ends, and a query that was never added must not count as unanswered.
             for (long tick = plan.firstTick() - QUERY_LEAD_TICKS;
                     tick <= plan.lastTick() && load.state() != Future.State.FAILED;
                     tick++) {
                 Thread.sleep(Math.max(0, tick * schedule.tickMillis() - clock.millis()));
-                start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true));
+                start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true), threads);
                 if (tick % COST_POLL_TICKS == 0) {
                     threads.execute(costs::poll);
                 }
@@ -270,8 +274,15 @@ public final class Bench {
                 Tally.millis(copy.acknowledgement, 99));
     }
 
-    private void start(Map<Long, List<Query>> due) throws InterruptedException {
-        client.addQueries(due.values().stream().flatMap(List::stream).toList()).forEach(checker::acknowledged);
+    private void start(Map<Long, List<Query>> due, ExecutorService threads) throws InterruptedException, ExecutionException {
+        List<Query> all = due.values().stream().flatMap(List::stream).toList();
+        List<Future<?>> senders = all.stream()
+                .gather(Gatherers.windowFixed(Math.max(Query.MAX_PER_REQUEST, Math.ceilDiv(all.size(), QUERY_SENDERS))))
+                .<Future<?>>map(share -> start(threads, () -> client.addQueries(share).forEach(checker::acknowledged)))
+                .toList();
+        for (Future<?> sender : senders) {
+            sender.get();
+        }
         due.clear();
     }
 
