@@ -27,7 +27,7 @@ every query leaps, and probes every region. That server had 51,000 watches, for 
 
 | Design | Five servers | Forty | Verdict |
 | --- | ---: | ---: | --- |
-| As it was | 0.7M | 1.7M | |
+| As it was | 0.7M | 1.8M | |
 | Charge the usual case, but at least what one region needs if it has every query | 1.7M | 1.7M | Not built. That floor is 2.4 kB, and stops all growth. |
 | Keep a query's body only on some servers | | | Not built. It would save part of 200 bytes, and every change and stream would need a round trip. |
 | Count riders once, by telling each other how many are live | | | Not built. The count drops when a server is lost, just as room is short. |
@@ -47,9 +47,9 @@ Each step by itself, in bytes a query on each of five servers, by the account's 
 | Step | Charge |
 | --- | ---: |
 | As it was | 6,080 |
-| Watches and probes are charged only where the query is, with what a waiting merge holds | 4,910 |
-| What searches keep is charged as measured, 4,700 | 3,240 |
-| The rider is charged once | 2,750 |
+| Watches and probes are charged only where the query is, with what a waiting merge holds | 4,800 |
+| What searches keep is charged as measured, 4,700 | 3,140 |
+| The rider is charged once | 2,650 |
 | A share of 1.05 / 4 in place of 1 / 3, and the probes' windows | 2,280 |
 
 The old charge also covered, by luck, a gateway that delivers every feed, at about 600 bytes a result. That is now charged, as far as the young generation would not hold it. It is what bends
@@ -61,7 +61,7 @@ The limit of 2M ids became one of 2.5 GiB for the table, since a checkpoint trav
 
 The whole peak on five servers of only 3 cores, on a busy machine, with a profiler on three of them. It took 12.5 µs a result and was 91.7% on time.
 
-| Part | µs | Roofline | Why |
+| Part | µs | Roofline, by estimate | Why |
 | --- | ---: | ---: | --- |
 | Searching and planning | 5.7 | 1.7 | [About 160 cache lines](running-scores.md#the-roofline), and three paths to load |
 | Sockets and TLS | 1.5 | 0.5 | A result's 140 bytes cross three links, and its 1.4 positions four |
@@ -76,7 +76,7 @@ So the limit is about 3 µs, and the profile is flat. But that run's losses had 
 
 1. **The last two ticks lost 1.9M results.** A query stops standing when its last tick is fixed, two ticks before its last search. All of `bench`'s end together, so the regions' room shrank, and they dropped what
    they kept. The room now follows the queries that the table holds.
-2. **The jump's 200,000 rides took nine seconds to start,** and 0.5M results were due before their queries stood. `bench` sent one request after another, and each server took 100 ms to apply one. It now sends four at a time, which is a change of
+2. **The jump's 200,000 rides took nine seconds to start,** and 0.3M results were due before their queries stood. `bench` sent one request after another, and each server took 100 ms to apply one. It now sends four at a time, which is a change of
    the load and no gain of the servers.
 3. **Fifteen cores are too few** once a million stand.
 
@@ -88,7 +88,7 @@ So the limit is about 3 µs, and the profile is flat. But that run's losses had 
 | | Its garbage, in kB | 7.0 | 3.4 | |
 | | µs a ride in steady turnover, with its forgetting | 16.3 | 15.7 | |
 | Costs are predicted from a sample of the usual queries. With it, less spare room for tracked candidates, and varints without branches. | `PartitionBenchmark`, 150,000 queries by night: ms a tick, in two stretches | 737, 646 | 710, 639 | Only the sample. It was 1% of the profile, and all on one thread. The others were within the noise. |
-| Results' files bypass the page cache | CPU ns a byte, against writing over a cached file | 0.15 | 0.17 in writes of 256 kB, 0.07 in 1 MB | No. It would save 0.03 µs, and a stall of the disk would drop results sooner. |
+| Results' files bypass the page cache | CPU ns a byte, against writing over a cached file | 0.15 | 0.17 in writes of 256 kB, 0.07 in 1 MB | No. It would save 0.02 µs, and a stall of the disk would drop results sooner. |
 
 ## Wrong guesses
 

@@ -42,7 +42,16 @@ final class Draft {
 
     ControlState state() {
         return new ControlState(
-                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries.settled(), rows, copied);
+                manual,
+                version,
+                lead,
+                clusterState,
+                endedKeptTicks,
+                recentlyFixed,
+                changes,
+                queries.settled(),
+                rows,
+                copied);
     }
 
     Savepoint savepoint() {

@@ -31,7 +31,8 @@ final class QueryTable {
 
     private static final Comparator<StoredQuery> BY_ID =
             (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
-    private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(a.feed().compareTo(b.feed()), a, b);
+    private static final Comparator<StoredQuery> BY_FEED =
+            (a, b) -> thenById(a.feed().compareTo(b.feed()), a, b);
     private static final Comparator<StoredQuery> BY_RIDER = (a, b) -> thenById(
             a.rider() != b.rider() ? Long.compare(a.rider(), b.rider()) : Long.compare(a.lastTick(), b.lastTick()),
             a,
@@ -73,7 +74,8 @@ final class QueryTable {
         byFeed = new BufferedTree<>(SortedTree.of(BY_FEED, all));
         byRider = new BufferedTree<>(SortedTree.of(BY_RIDER, all));
         byStart = new BufferedTree<>(SortedTree.of(BY_START, all));
-        byEnd = new BufferedTree<>(SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList()));
+        byEnd = new BufferedTree<>(
+                SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList()));
         for (StoredQuery query : all) {
             ids += query.generation() == 0 ? 1 : 0;
             count(query, 1);
@@ -174,17 +176,19 @@ final class QueryTable {
     /** The first so many of a feed's queries after that id that pass the test, and any more with the last one's id. */
     List<StoredQuery> inFeed(String feed, long afterId, int limit, Predicate<StoredQuery> test) {
         List<StoredQuery> found = new ArrayList<>();
-        byFeed.read().scan(
-                query -> query.feed().equals(feed)
-                        ? (query.id() > afterId ? 0 : -1)
-                        : query.feed().compareTo(feed),
-                query -> {
-                    boolean wanted = found.size() < limit || found.getLast().id() == query.id();
-                    if (wanted && test.test(query)) {
-                        found.add(query);
-                    }
-                    return wanted;
-                });
+        byFeed.read()
+                .scan(
+                        query -> query.feed().equals(feed)
+                                ? (query.id() > afterId ? 0 : -1)
+                                : query.feed().compareTo(feed),
+                        query -> {
+                            boolean wanted =
+                                    found.size() < limit || found.getLast().id() == query.id();
+                            if (wanted && test.test(query)) {
+                                found.add(query);
+                            }
+                            return wanted;
+                        });
         return found;
     }
 
@@ -286,9 +290,10 @@ final class QueryTable {
         }
         QueryTable next = new QueryTable(this);
         next.fixedThrough = tick;
-        byEnd.read().forEachIn(
-                query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
-                query -> next.load = next.load.plus(query.ending()));
+        byEnd.read()
+                .forEachIn(
+                        query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
+                        query -> next.load = next.load.plus(query.ending()));
         return next;
     }
 

@@ -87,7 +87,12 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
     /** Their keys must differ. */
     RecentChanges with(List<Change> latest) {
         return replacing(
-                latest.stream().map(change -> of(change.key())).filter(Objects::nonNull).toList(), latest, forgotten);
+                latest.stream()
+                        .map(change -> of(change.key()))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                latest,
+                forgotten);
     }
 
     private RecentChanges replacing(List<Change> old, List<Change> latest, long newestForgotten) {
@@ -121,7 +126,9 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
             int left = size - old.size();
             return left > Math.max(SPARE, size - most) && (oldest.tick() < tick || left > MOST) && old.add(oldest);
         });
-        return old.isEmpty() ? this : replacing(old, List.of(), Math.max(forgotten, old.getLast().version()));
+        return old.isEmpty()
+                ? this
+                : replacing(old, List.of(), Math.max(forgotten, old.getLast().version()));
     }
 
     void write(ByteWriter out) {

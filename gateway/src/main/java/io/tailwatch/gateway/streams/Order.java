@@ -38,8 +38,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
-    record Line(
-            long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
+    record Line(long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {

@@ -272,7 +272,8 @@ public final class TickResults {
         }
         ByteWriter out = ByteWriter.ofSize(size);
         int[] startsInEvent = new int[places.length];
-        // Records lie in the order of their search. A short loop fetches each one's lines, so that their cache misses overlap.
+        // Records lie in the order of their search. A short loop fetches each one's lines, so that their cache misses
+        // overlap.
         for (int i = 0; i < places.length; i++) {
             startsInEvent[i] = touch(records[places[i]]);
         }

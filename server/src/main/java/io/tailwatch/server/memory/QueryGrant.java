@@ -19,7 +19,8 @@ record QueryGrant(QueryRoom room, double beyondCharge) {
         // A query stops standing two ticks before its last search.
         long ended = queries.held() - queries.standing();
         var searched = new QueryLoad(queries.held(), queries.held(), queries.sumOfK() + MemoryAccount.USUAL_K * ended);
-        double taken = Math.min(offered, (double) footprint.queryRoomBytes(searched) / footprint.queryShare() - charged);
+        double taken =
+                Math.min(offered, (double) footprint.queryRoomBytes(searched) / footprint.queryShare() - charged);
         // With a long window a rider's path is larger than what searches keep, and the difference was charged besides.
         double besides = Math.max(0, (double) (queries.standing() * footprint.bytesPerVehicle()) - kept);
         double lacking = Math.clamp(-spare, 0, besides + charged);

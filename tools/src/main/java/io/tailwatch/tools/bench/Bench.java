@@ -42,9 +42,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +58,7 @@ public final class Bench {
 
     /** A crowd's rides do not wait for each other's answers. */
     private static final int QUERY_SENDERS = 4;
+
     private static final long COST_POLL_TICKS = 10;
     private static final Duration LAST_RESULTS_PATIENCE = Duration.ofMinutes(2);
 
@@ -274,11 +275,13 @@ public final class Bench {
                 Tally.millis(copy.acknowledgement, 99));
     }
 
-    private void start(Map<Long, List<Query>> due, ExecutorService threads) throws InterruptedException, ExecutionException {
+    private void start(Map<Long, List<Query>> due, ExecutorService threads)
+            throws InterruptedException, ExecutionException {
         List<Query> all = due.values().stream().flatMap(List::stream).toList();
         List<Future<?>> senders = all.stream()
                 .gather(Gatherers.windowFixed(Math.max(Query.MAX_PER_REQUEST, Math.ceilDiv(all.size(), QUERY_SENDERS))))
-                .<Future<?>>map(share -> start(threads, () -> client.addQueries(share).forEach(checker::acknowledged)))
+                .<Future<?>>map(
+                        share -> start(threads, () -> client.addQueries(share).forEach(checker::acknowledged)))
                 .toList();
         for (Future<?> sender : senders) {
             sender.get();
