@@ -1,5 +1,7 @@
 # A throng as it forms, moves and breaks up
 
+> **Overturned** by [a-cheaper-spot](a-cheaper-spot.md), which is in the product.
+
 This goes on from [throngs](throngs.md), which was tuned on one region. **The change is not in the product.** It is `benchmarks/moving-throngs.patch`, which was finished too late for 0.5.0 to be proved on real servers.
 
 ## The problem

@@ -42,6 +42,9 @@ final class Hotspot {
     /** Members that have left the spot stay members. So once it is so many windows old, it starts afresh if it doubles or is full. */
     private static final int WINDOWS_TO_GROW = 4;
 
+    /** With no room for more roads it would keep a new spot out, so it lasts only so long. */
+    private static final int TICKS_WHEN_FULL = 16;
+
     private final RoadIndex index;
     private final PathStore paths;
     private final MemoryBudget budget;
@@ -127,6 +130,7 @@ final class Hotspot {
         grownSize = grown ? grownSize : slots.size();
         return tick - usedTick > LEFT_TICKS
                 || removed == slots.size()
+                || (roads.isFull() && age > TICKS_WHEN_FULL)
                 || bytes > 2 * (budget.limit() / BUDGET_PARTS)
                 || (grown && (room() <= 0 || slots.size() > 2 * grownSize));
     }

@@ -104,6 +104,10 @@ final class HotspotRoads {
         return lengths.size();
     }
 
+    boolean isFull() {
+        return size() == MOST_STRETCHES;
+    }
+
     /** For the point's stretch, which need not be one of these. */
     Row rowOf(long point, Distances distances) {
         Row row = rows.getOrDefault(firstOf(point), NO_ROW);
