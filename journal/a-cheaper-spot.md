@@ -90,6 +90,9 @@ Five regions, side by side, on new seeds and three fifths of a city or less. Cel
 
 **Matching without a spot is no cheaper.** The patch lets pivot clusters adopt paths that have stopped jumping, puts their centres on junctions, and scores those with a kernel of their own. That gave 4% in one region, and nothing that shows on five.
 
+Crowds that are no such spot were run on the whole clean city: `EVENT_CROWD`, `PARKED_TIES` and `RUSH_HOUR` took 449, 495 and 444 ms, against 439, 519 and 452 before.
+A fifth of the day, with a city's spot and seed 13, took 2.0, 1.3 and 1.6 core-seconds as that filled, stayed and broke up, against 3.7, 3.1 and 7.0. The ten ticks before were dearer: 1.5 against 1.3, with the busiest at 1.49 against 1.15.
+
 ## What is left
 
 - On forty regions, those with under 400 of the spot's phones have no hotspot, and their riders track nearly all of them. A map that kept the spot on fewer regions, or dealt it out by vehicle id, would also end the arrivals.
