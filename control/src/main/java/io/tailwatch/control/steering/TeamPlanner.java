@@ -149,9 +149,10 @@ final class TeamPlanner {
             ClusterState state, List<Team> teams, int index, List<List<Integer>> lineup, long tick) {
         List<Integer> own = teams.get(index).servers();
         if (lineup.isEmpty()) {
-            return teams.size() > 1
-                    ? own
-                    : state.membership().members().stream().map(Member::id).toList();
+            return state.membership().members().stream()
+                    .map(Member::id)
+                    .filter(server -> own.contains(server) || (index == 0 && isFree(teams, index, server, tick)))
+                    .toList();
         }
         List<Integer> wanted = lineup.get(index);
         boolean givesUp = rule.allowsMoves()

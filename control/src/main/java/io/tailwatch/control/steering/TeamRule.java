@@ -140,7 +140,7 @@ final class TeamRule {
     }
 
     private void doubt(ClusterState state, TeamLimit objection, long tick) {
-        if (objection == TeamLimit.STARTING) {
+        if (objection == TeamLimit.STARTING && wanted == present) {
             return;
         }
         limit = wanted > present ? limit : objection;
@@ -153,7 +153,8 @@ final class TeamRule {
                         > TO_STAY.time;
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
         tightTicks++;
-        boolean givesUpForming = wanted > present && (objection != TeamLimit.TIME || tightTicks >= TICKS_TO_FORM);
+        boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING;
+        boolean givesUpForming = wanted > present && (!mayPass || tightTicks >= TICKS_TO_FORM);
         if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
             if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
                 restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;
