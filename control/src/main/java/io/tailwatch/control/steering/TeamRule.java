@@ -19,10 +19,10 @@ final class TeamRule {
     /** What the smallest team may need, of a tick and of its regions' room. */
     private record Limits(double time, double memory) {}
 
-    /** The time is reckoned from a larger team's, which is about a fifth too high, since fewer regions probe each other less. */
-    private static final Limits TO_FORM = new Limits(0.55, 0.5);
+    /** The time is reckoned from a larger team's, and proves about a third less, since fewer regions probe each other less. */
+    private static final Limits TO_FORM = new Limits(0.7, 0.5);
 
-    private static final Limits TO_STAY = new Limits(0.75, 0.8);
+    private static final Limits TO_STAY = new Limits(0.8, 0.8);
 
     private static final int MOST_TEAMS = 3;
 
