@@ -21,3 +21,4 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on delays |
 | [check-of-names-and-rides](check-of-names-and-rides.md) | Do names, ordered rides and the first-query rule hold under faults? | No loss or wrong answer was found on real servers |
 | [the-city-with-names](the-city-with-names.md) | What do names cost the city, and do numbers cost more than before? | A third to two thirds more CPU with names, and none with numbers |
+| [teams](teams.md) | What do teams gain and cost on five small servers? | A seventeenth of the loss to pauses, for 22% more CPU |

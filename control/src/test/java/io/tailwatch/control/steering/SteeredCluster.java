@@ -49,6 +49,7 @@ final class SteeredCluster {
     private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final Control control;
     private final Schedule schedule;
+    private List<Boolean> toldUp = List.of();
 
     SteeredCluster(int servers) {
         this(servers, Schedule.WALL);
@@ -105,6 +106,11 @@ final class SteeredCluster {
     }
 
     void advance(long millis) {
+        List<Boolean> up = network.members.stream().map(member -> network.ends.getFirst().isUp(member.id())).toList();
+        if (!up.equals(toldUp)) {
+            toldUp = up;
+            network.tellVerdicts();
+        }
         for (long left = millis; left > 0; left -= STEP_MILLIS) {
             network.ends.forEach(end ->
                     end.announce(Progress.SUBJECT, progress.apply(end.self()).encode()));

@@ -24,7 +24,7 @@ public final class Absence {
         boolean hasMajority = shards.liveness().hasMajority();
         List<Integer> leaderless = shards.generations()
                 .groups(shards.founding())
-                .filter(group -> hasMajority && (shards.leader(group) == Shards.NOBODY || !shards.canCommit(group)))
+                .filter(group -> hasMajority && isLeaderless(group))
                 .boxed()
                 .toList();
         leaderlessSince.keySet().retainAll(leaderless);
@@ -46,9 +46,13 @@ public final class Absence {
                 .isPresent();
     }
 
-    /** The manual clock waits for every shard. */
+    /** The manual clock waits for every shard. One that is back counts at once, since the next review may come after a close. */
     public boolean isAbsent(int group) {
         Long since = leaderlessSince.get(group);
-        return since != null && !shards.clock().manual() && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos();
+        return since != null && !shards.clock().manual() && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos() && isLeaderless(group);
+    }
+
+    private boolean isLeaderless(int group) {
+        return shards.leader(group) == Shards.NOBODY || !shards.canCommit(group);
     }
 }

@@ -7,6 +7,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ public final class SteppedNetwork {
 
     public final List<Member> members;
     public final List<End> ends;
+    private final List<Runnable> verdictListeners = new ArrayList<>();
     private final Platform platform;
     private final Loop wire;
     private final Map<Integer, Long> stalledSinceMillis = new HashMap<>();
@@ -51,6 +53,11 @@ public final class SteppedNetwork {
                 .mapToObj(id -> new Member(id, "server-" + id, 1, 2))
                 .toList();
         ends = IntStream.range(0, servers).mapToObj(End::new).toList();
+    }
+
+    /** As a failure detector does when it has found a server to be down, or up. */
+    public void tellVerdicts() {
+        verdictListeners.forEach(Runnable::run);
     }
 
     public final class End implements Peers, Liveness {
@@ -109,6 +116,11 @@ public final class SteppedNetwork {
         @Override
         public boolean isUp(int server) {
             return !down.contains(server) && !stalled.contains(server);
+        }
+
+        @Override
+        public void onVerdict(Runnable listener) {
+            verdictListeners.add(listener);
         }
 
         @Override
