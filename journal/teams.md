@@ -24,7 +24,7 @@ The first four were weighed with a prototype that had fixed teams, on six server
 | A second team | Through the same 20 pauses, 0.11 ticks' worth lost against 1.95, and 99.88% on time against 97.83%. It costs 22% more CPU in all, and 39 ms at the median. The loss that is left was a shard leader's pause, before [quick elections](../docs/replication.md#losing-a-server). |
 | Each team does its own share of the riders first | In the prototype, 95.5% against 85.0% on full servers. Shares go by the teams' sizes. A team with a quiet server has none, so the others shed nothing for it. |
 | A merge that moves no path | Not measured alone. Ending one team would leave three servers with the work of five for 4 to 12 ticks, just when all are short of time. So each stretch of the curve is divided among the servers that already hold it, and the merged map starts two ticks later. |
-| A lost server is awaited for 2.5 s, not 0.3, while another team keeps up | Not measured alone. Of six pauses of 1.2 to 2.1 s none changed a map. With one team, a pause of that length cost a recovery and two moves. |
+| A lost server is awaited for 2.5 s, not 0.3, while another team keeps up | Not measured alone. Of six pauses of 1.2 to 2.1 s none caused a recovery. With one team, a pause of that length cost a recovery and two moves. |
 | A gateway gives up only when every team has | Otherwise a team that sheds its spare half at three quarters of the tick ends events that the other is about to fill. `TeamsDeliveryTest` shows it. |
 | A load under an unfetched map is served apart from the ticks' small reads | Reasoned only: a new team's million paths must not hold up the other's tick |
 

@@ -10,7 +10,7 @@ benchmarks/pinned.py --graph build/graphs/everyday-1-over-4 --servers 5 --cores 
 
 ## Twenty pauses of 30 ms to 2 s
 
-350,000 vehicles and 9,000 queries, before quick elections.
+350,000 vehicles and 9,000 queries, before quick elections, and with a limit of 90% for forming.
 
 | | On time | Saved | Ticks' worth lost | p50 | Matching, ms a tick | All CPU |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -106,7 +106,9 @@ final class SteeredCluster {
     }
 
     void advance(long millis) {
-        List<Boolean> up = network.members.stream().map(member -> network.ends.getFirst().isUp(member.id())).toList();
+        List<Boolean> up = network.members.stream()
+                .map(member -> network.ends.getFirst().isUp(member.id()))
+                .toList();
         if (!up.equals(toldUp)) {
             toldUp = up;
             network.tellVerdicts();

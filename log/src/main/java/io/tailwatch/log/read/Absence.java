@@ -49,7 +49,10 @@ public final class Absence {
     /** The manual clock waits for every shard. One that is back counts at once, since the next review may come after a close. */
     public boolean isAbsent(int group) {
         Long since = leaderlessSince.get(group);
-        return since != null && !shards.clock().manual() && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos() && isLeaderless(group);
+        return since != null
+                && !shards.clock().manual()
+                && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos()
+                && isLeaderless(group);
     }
 
     private boolean isLeaderless(int group) {
