@@ -19,7 +19,7 @@ public final class Absence {
         this.nanos = nanos;
     }
 
-    /** Every few milliseconds. A server that is cut off knows nothing of the groups. */
+    /** Often after any news of servers or leaders. A server that is cut off knows nothing of the groups. */
     public void review() {
         boolean hasMajority = shards.liveness().hasMajority();
         List<Integer> leaderless = shards.generations()

@@ -43,7 +43,7 @@ public final class ReadWarmer {
         workers = new LentWorkers(parts.platform());
     }
 
-    /** Every few milliseconds. */
+    /** At {@link #earliestMillis}, and often while searches go on. */
     public void tend() {
         if (!parts.clock().manual()) {
             currentShards().filter(shard -> !busy.get(shard)).forEach(this::tend);
