@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.model.Schedule;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
@@ -30,6 +31,7 @@ public final class Control {
             inTerm(0, Json.write(CommandReply.refused(0, ChangeException.Kind.UNAVAILABLE, "not the leader")));
 
     private final ControlState founding;
+    private final Schedule schedule;
     private final Surroundings here;
     private final SharedTransitions transitions = new SharedTransitions();
     private final ControlView view;
@@ -39,6 +41,7 @@ public final class Control {
 
     public Control(Platform platform, ClusterConfig config, Peers peers, Liveness liveness, Groups groups) {
         founding = ControlState.founding(config);
+        schedule = config.schedule();
         here = new Surroundings(platform, platform.newLoop("control"), peers, liveness, groups);
         view = new ControlView(here, founding, transitions);
         news = new ControlNews(here, founding);
@@ -57,6 +60,9 @@ public final class Control {
     public void start() {
         view.start();
         here.loop().every(ControlTiming.CALL, this::checkMembers);
+        if (!schedule.manual()) {
+            here.loop().execute(new OverdueFix(here, schedule, view::clusterState)::review);
+        }
     }
 
     /** Every list of members was once committed. So one that is newer than a view which has caught up has been undone. */

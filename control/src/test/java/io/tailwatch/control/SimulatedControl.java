@@ -103,6 +103,7 @@ final class SimulatedControl {
         final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         boolean up = true;
         boolean doubtsTime;
+        int hurries;
         QueryLimit limit = QueryLimit.NONE;
 
         /** While this is set, its proposals wait here. */
@@ -117,6 +118,11 @@ final class SimulatedControl {
             this.id = id;
             control = new Control(time, AppliedLog.config(Schedule.WALL), this, this, this);
             book = new ReplicatedQueryBook(time, Schedule.WALL, this, control, () -> limit);
+        }
+
+        @Override
+        public void hurry(int group) {
+            hurries++;
         }
 
         @Override

@@ -29,6 +29,7 @@ final class LeaderProbe {
     private long askedAt;
     private long reviewedAt;
     private long waitedMillis;
+    private boolean judged;
     private long nextVerdictAt = Long.MIN_VALUE;
 
     LeaderProbe(Liveness liveness, IntFunction<? extends Future<?>> ask) {
@@ -45,16 +46,18 @@ final class LeaderProbe {
             askedTerm = term;
             askedAt = now;
             waitedMillis = 0;
+            judged = false;
         } else {
             waitedMillis += Math.min(step, LONGEST_STEP_MILLIS);
         }
         boolean stalled = waitedMillis >= PATIENCE_MILLIS + 2 * liveness.roundTripMillis(leader)
                 || (liveness.isQuiet(leader) && heardAt <= now - PATIENCE_MILLIS);
-        if (!stalled || now < nextVerdictAt) {
-            return false;
+        // One stall is one verdict, however often the other voters are slow to agree.
+        if (stalled && !judged && now >= nextVerdictAt) {
+            judged = true;
+            nextVerdictAt = Math.max(nextVerdictAt, now - (VERDICTS_TOGETHER - 1L) * VERDICT_EVERY_MILLIS)
+                    + VERDICT_EVERY_MILLIS;
         }
-        nextVerdictAt =
-                Math.max(nextVerdictAt, now - (VERDICTS_TOGETHER - 1L) * VERDICT_EVERY_MILLIS) + VERDICT_EVERY_MILLIS;
-        return true;
+        return judged;
     }
 }

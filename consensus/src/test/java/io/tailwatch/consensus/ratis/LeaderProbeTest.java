@@ -65,6 +65,11 @@ class LeaderProbeTest {
         assertThat(verdicts).isEqualTo(LeaderProbe.VERDICTS_TOGETHER + 59_000 / LeaderProbe.VERDICT_EVERY_MILLIS);
     }
 
+    @Test
+    void aLongStallCountsOnce() {
+        assertThat(LongStream.rangeClosed(1, 9).map(second -> firstVerdict(1, 1000 * second))).allMatch(at -> at >= 0);
+    }
+
     /** Enough of its heartbeats get through that neither the failure detector nor Ratis would replace it. */
     @Test
     void followersThatWaitInVainElectOneOfThemselves(@TempDir Path folder) {

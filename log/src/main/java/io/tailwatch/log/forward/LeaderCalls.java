@@ -29,6 +29,9 @@ public final class LeaderCalls {
     /** A reply this long overdue has the way to its server checked. */
     private static final Duration OVERDUE = Duration.ofMillis(50);
 
+    /** Every request waits for every shard, so a sender's connections are all taken soon after its leader has been quiet this long. */
+    private static final long STALLED_MILLIS = 150;
+
     /** For a leader that is up, with a slow disk. */
     private static final Duration TIMEOUT = Rounds.PATIENCE.multipliedBy(2);
 
@@ -119,6 +122,9 @@ public final class LeaderCalls {
             boolean replaced = known != leader && known != Shards.NOBODY;
             if (shards.liveness().isUp(leader) && shards.canCommit(group) && !replaced) {
                 parts.peers().suspect(leader);
+                if (shards.liveness().awayMillis(leader) >= STALLED_MILLIS) {
+                    shards.groups().hurry(group);
+                }
                 checkAfter(Rounds.POLL, leader, request, reply);
             } else {
                 reply.complete(request.all(Outcomes.HIDDEN));

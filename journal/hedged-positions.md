@@ -1,0 +1,21 @@
+# Hedged positions
+
+A gateway holds positions for up to 100 ms. If it stalls then, or before it reads them, they are late unless their sender repeats them elsewhere before the close.
+The client did so after 200 to 250 ms of silence. So each stall in a tick's last 300 ms lost up to 1% of that tick, and 99.99% allows 3% in five minutes.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter patience all the time | A reply takes up to 150 ms when all is well |
+| In the last 250 ms, repeat after 60 ms | Most requests wait longer than that for their round, so it copies about 4% of the load. It misses the last 60 ms. |
+| Ping each server near the close | A small client would send four pings where one copy does. It misses the last 60 ms too. |
+| Accept a repeat after the close, on the sender's word | `late` would no longer follow from the cluster's time |
+| **40 ms before the close, copy what has no reply yet** | Built. What is sent after that goes to two servers at once. |
+
+Two rules keep the copies few.
+
+- **A server that answered anything 130 ms after it got a request has passed it on.** Every request waits for every shard, so during an election none has a reply. Without this rule all of them would be copied.
+- **Copies are at most an eighth of the bytes sent lately.** A sender that is always last, or a cluster that is overloaded, gets no more load than that.
+
+With mobile delay about 2.5% of positions are sent in the last 170 ms, by count. The client learns the close from `Tailwatch-Closes-In`, and from the two ticks before if this one has had no reply.
+With one URL, or with `withGiveUpAfter(0)`, it makes no copy.
+
