@@ -149,6 +149,15 @@ final class StatusCommand implements Callable<Integer> {
                 leaderless,
                 status.has("replicas") ? ", " + status.path("replicas") + " replicas wanted" : "");
         tenureOf(status).ifPresent(System.out::println);
+        JsonNode teams = status.path("teams");
+        if (teams.isObject()) {
+            System.out.printf(
+                    "Teams: %s, of servers %s. No more, since %s.%n",
+                    teams.path("count"),
+                    teams.path("servers"),
+                    teams.path("why").asText());
+        }
+        printFixes(status.path("fixes"));
         JsonNode headroom = status.path("headroom");
         System.out.printf(
                 Locale.ROOT,
@@ -157,6 +166,20 @@ final class StatusCommand implements Callable<Integer> {
                 headroom.path("room_for_vehicles").asLong(),
                 headroom.path("queries").asLong(),
                 headroom.path("room_for_queries").asLong());
+    }
+
+    private static void printFixes(JsonNode fixes) {
+        long received = fixes.path("received").asLong();
+        if (received > 0) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "%.1f%% of the last minute's %,d fixes counted%s%n",
+                    Math.floorDiv(1000 * fixes.path("accepted").asLong(), received) / 10.0,
+                    received,
+                    fixes.hasNonNull("to_result_ms")
+                            ? "; from a fix to its result took " + fixes.path("to_result_ms") + " ms on average"
+                            : "");
+        }
     }
 
     /** Empty for a cluster that simply owns its ticks. */

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.control.steering.RegionLoad;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.paths.map.RegionView;
@@ -19,6 +20,9 @@ final class TickMeter {
     /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
     private static final int STRETCH_TICKS = 15;
 
+    /** Longer than the usual interval between scrapes. */
+    private static final long PROBLEM_MILLIS = 20_000;
+
     private static final int LEAST_TIMED_TICKS = 3;
     private static final double NANOS_PER_MILLI = 1e6;
 
@@ -29,6 +33,7 @@ final class TickMeter {
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
     private final ArrayDeque<Double> stretches = new ArrayDeque<>();
     private Totals last;
+    private volatile long crowdedUntilMillis;
     private WeakReference<Region> counted = new WeakReference<>(null);
 
     /** How a search went: see {@link TickStats}. */
@@ -60,6 +65,39 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
+        if (!region.hasAllQueries()) {
+            crowdedUntilMillis = parts.liveness().nowMillis() + PROBLEM_MILLIS;
+        }
+        if (!parts.clock().manual()) {
+            announceLoad(region);
+        }
+    }
+
+    /** A tick that follows skipped ones has their loads in it too, so none counts for more than its length. */
+    private void announceLoad(Region region) {
+        double tickMillis = (double) parts.config().schedule().tickMillis();
+        double percent = recent().reversed().stream()
+                .limit(Cadence.TICKS_PER_REPORT)
+                .mapToDouble(stats -> 100 * Math.min(1, wallMillis(stats.matchCpuMs()) / tickMillis))
+                .average()
+                .orElseThrow();
+        new RegionLoad(
+                        (int) percent,
+                        region.pathCount() > 0 && parts.control().queryLoad().standing() > 0)
+                .announce(parts.liveness());
+    }
+
+    /** How long that much matching takes on this server, with all of its threads. */
+    private double wallMillis(double cpuMillis) {
+        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
+        return cpuMillis * stretch / parts.platform().width(Priority.MATCHING);
+    }
+
+    List<String> problems() {
+        return parts.liveness().nowMillis() < crowdedUntilMillis
+                ? List.of(
+                        "this server has no memory for all the queries of its region, so results are missing: end some of those that share a rider, add servers, or raise their heaps")
+                : List.of();
     }
 
     /** Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}. */
@@ -88,13 +126,7 @@ final class TickMeter {
                 .filter(stats -> stats.map() == map)
                 .mapToDouble(TickStats::matchCpuMs)
                 .summaryStatistics();
-        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
-        return cpuMs.getCount() < LEAST_TIMED_TICKS
-                ? 0
-                : (long) (cpuMs.getAverage()
-                        * NANOS_PER_MILLI
-                        * stretch
-                        / parts.platform().width(Priority.MATCHING));
+        return cpuMs.getCount() < LEAST_TIMED_TICKS ? 0 : (long) (wallMillis(cpuMs.getAverage()) * NANOS_PER_MILLI);
     }
 
     synchronized List<TickStats> recent() {

@@ -1,12 +1,14 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Measure;
 import io.tailwatch.paths.Window;
+import io.tailwatch.region.QueryRoom;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What the tick driver needs from the rest of its server. */
@@ -32,11 +35,16 @@ public record TickParts(
         PositionLog log,
         ControlView control,
         ResultStore results,
-        LongSupplier queryBytes,
+        Supplier<QueryRoom> queryRoom,
         LongSupplier pathRoom) {
 
     Window window() {
         return new Window(config.window());
+    }
+
+    /** The plan of this server's team. There must be one. */
+    MapPlan planAt(long tick) {
+        return control.clusterState().teams().planOf(peers.self(), tick).orElseThrow();
     }
 
     Layout layoutAt(long tick) {
