@@ -235,7 +235,7 @@ final class SimulatedGroup {
     /** Stands in for a {@code LeaderProbe}. */
     void hurry() {
         if (electionMillis > 0 && leader() >= 0 && !reign.server.jvm.isAwake()) {
-            electionMillis = Math.min(electionMillis, world.millis() + 100);
+            electionMillis = Math.min(electionMillis, world.millis() + 100.0);
         }
     }
 

@@ -16,6 +16,7 @@ final class RecentWaits {
     private double latest;
     private double mean;
     private double slowForMillis;
+    private int slowSamples;
     private double slowLatelyMillis;
     private double worst;
     private double worstBefore;
@@ -30,6 +31,7 @@ final class RecentWaits {
         latest = wait;
         mean += weight(elapsedMillis, FADE_MILLIS) * (wait - mean);
         slowForMillis = wait >= SLOW_MILLIS ? slowForMillis + elapsedMillis : 0;
+        slowSamples = wait >= SLOW_MILLIS ? slowSamples + 1 : 0;
         slowLatelyMillis = Math.clamp(
                 slowLatelyMillis + (mean >= SLOW_MILLIS ? elapsedMillis : -elapsedMillis / 4), 0, PERIOD_MILLIS);
         periodMillis += elapsedMillis;
@@ -52,6 +54,11 @@ final class RecentWaits {
     /** For how long every wait has been slow. */
     double slowForMillis() {
         return slowForMillis;
+    }
+
+    /** How many waits in a row have been. */
+    int slowSamples() {
+        return slowSamples;
     }
 
     /** For how long the mean has been slow, less a quarter of the time since in which it was not. */

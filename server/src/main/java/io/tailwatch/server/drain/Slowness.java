@@ -36,6 +36,9 @@ final class Slowness {
     /** So a third break within ten seconds makes a server slow, and two never do. */
     private static final double MILLIS_A_BREAK = 0.45 * RecentWaits.SLOW_MILLIS;
 
+    /** One stall makes one or two slow, since the process then has all its cores again. */
+    private static final int SLOW_CORE_SAMPLES = 4;
+
     /** Healthy disks stall now and then, and nobody waits for a follower's. */
     private static final double FOLLOWER_DISK_MILLIS = 1_500;
 
@@ -53,6 +56,7 @@ final class Slowness {
     private final Liveness liveness;
     private final LongSupplier diskWaitMillis;
     private final CoreWait coreWait;
+    private final Distance distance = new Distance();
     private final List<RecentWaits> waits =
             SYMPTOMS.stream().map(_ -> new RecentWaits()).toList();
     private byte[] told = new byte[SYMPTOMS.size()];
@@ -115,7 +119,7 @@ final class Slowness {
                     (double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, RecentWaits.SLOW_MILLIS));
             for (int i = 0; i < SYMPTOMS.size(); i++) {
                 double wait = switch (SYMPTOMS.get(i)) {
-                    case LINK -> Math.min((double) liveness.roundTripMillis(), 2 * LONGEST_WAY_MILLIS);
+                    case LINK -> Math.min(distance.excess((double) liveness.roundTripMillis(), liveness.hasMajority() ? elapsed : 0), 2 * LONGEST_WAY_MILLIS);
                     case CORES -> coreWait.sample(elapsed);
                     case DISK -> diskWait;
                     case LOSS -> MILLIS_A_BREAK * liveness.linkBreaks();
@@ -151,7 +155,8 @@ final class Slowness {
         boolean lasts = switch (symptom) {
             // If every link has become slow, so has the news of that.
             case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
-            case CORES, LOSS -> true;
+            case CORES -> own.slowSamples() >= SLOW_CORE_SAMPLES;
+ case LOSS -> true;
             case DISK -> leads.getAsBoolean() || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
         };
         return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);
