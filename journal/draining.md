@@ -71,3 +71,15 @@ A link that narrows at a close loses that tick. The leader is already serving it
 Two slow disks in one shard slow it, whoever leads. They cost five ticks of twelve on five small servers, so their replicas now move at once. The next run, on other servers, lost eight: the election took 2.3 s,
 as it needs a slow disk's vote, and one replica was sent to the second sick server, which held up another for 11 s. A whole group now adds none on a sick server.
 Two more runs then lost five and four.
+
+## Healthy servers that drained
+
+On shared machines, servers gave up work as slow 10 to 31 times a run, some before any load came. One machine did not show that. None drained without cause in a [bad hour](runs/bad-hours.md), nor when all five kept stalling
+for up to 330 ms, idle or loaded. Reading the rules found two ways, and `SlownessTest` has both. Whether they explain those runs is not known.
+
+| A healthy server drained when | Now |
+| --- | --- |
+| It stalled once, for under 350 ms, just as its workers began. One sample then said that it got almost none of its cores. | Four samples in a row must be slow. That delays a true verdict by 150 ms at most. |
+| Its site was over 64 ms from two near ones | The shortest round trip of its first seconds is its distance, up to 150 ms, and only what comes on top counts. A link that is slow from the start passes for a long one. |
+
+Comparing a server only with its own zone was the other way to allow for distance, but a zone may have one server.

@@ -19,3 +19,14 @@ Two rules keep the copies few.
 With mobile delay about 2.5% of positions are sent in the last 170 ms, by count. The client learns the close from `Tailwatch-Closes-In`, and from the two ticks before if this one has had no reply.
 With one URL, or with `withGiveUpAfter(0)`, it makes no copy.
 
+## What it gains
+
+| Run | Refused before | After |
+| --- | ---: | ---: |
+| A quarter of the city, and 23 stalls of 450 ms that begin near a close | 13,625 of 33.8M | None |
+| The city, and three crashes | 2,000 of 186M, on 0.6.0 | None |
+| The city in a bad hour | Not run | None of 540M |
+| A quarter of the city, with pauses, while all five servers also keep stalling for up to 330 ms | Not run | 2,000 of 31.8M |
+
+Each is one run, and has [quick elections](quick-elections.md) too, so the hedge's own gain is not measured. In the last row the copy's server can be stalled as well.
+The servers' CPU time was 2.35 s a tick against 2.41 in the first row, and 7.3 against 6.8 in the second, which has other changes too.

@@ -1,5 +1,7 @@
 # A gateway's last word
 
+> **Partly overturned.** A stalled leader is now [replaced](quick-elections.md), and the client [hedges](hedged-positions.md) near a close.
+
 A position is in time if it reaches its gateway before the close. The gateway holds it for up to 100 ms, and sends its last 25 ms before the close. But a leader sealed by its clock alone, with 10 ms more after a stall of its own.
 So a pause of 50 ms at either end had a whole round refused. On twenty machines that is 0.08% of a tick each time, and all refusals together may be 0.01%.
 

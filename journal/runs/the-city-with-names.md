@@ -44,4 +44,4 @@ A cold cluster is worse off with names: 3 or 4 ticks of the warm-up were stale, 
 | f290bca5 | 0.71 | 100% | 6.80 s | 24 of 24 |
 | 16a7ad5a | 0.31 | 99.992% | 6.79 s | 24 of 24 |
 
-Different servers were killed. In the first, a survivor took 1.1 s to load its new paths, and in the second 0.5 s. One run each cannot say whether that is chance.
+Different servers were killed. In the first, a survivor took 1.1 s to load its new paths, and in the second 0.5 s. [With the same victims](bad-hours.md#is-a-crash-dearer-than-in-060), the two builds lose the same.

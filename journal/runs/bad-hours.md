@@ -1,0 +1,34 @@
+# Bad hours
+
+**The questions.** What does each of a shared cloud's troubles cost, once a stalled leader is [replaced quickly](../quick-elections.md) and the client [hedges](../hedged-positions.md)? And does a crash cost more than in 0.6.0?
+
+`benchmarks/scorecard bad-hour --seed N` draws five minutes of faults, one at a time. One server crashes, one pauses for 5 to 30 s, one loses 30% to 75% of its time in bursts, and three are restarted in turn.
+About 35 pauses of 30 ms to 2 s fill the rest. The load is the everyday city on five pinned servers of 4 cores, on a virtual AMD EPYC that ran nothing else.
+
+## One team
+
+98aec5a8, seed 11, one run. 99.44% were exact and on time, none of 540M timely positions was refused, and 8 samples equalled the oracle. It used 6.6 cores. The restarts overran, and left no time for the long pause.
+
+| Fault | Ticks' worth lost | Cause |
+| --- | ---: | --- |
+| Three restarts | 0 | |
+| Pauses under 0.7 s | 0 | |
+| Pauses of 0.7, 0.8, 1.7 and 2 s; any others lost nothing | 0.0005 or less, 0.25, 0.26, 0.02 | The paused server's region, and those that probe it |
+| 65% of a server's time is taken | 0.15 | The first tick, before it drained |
+| A crash | 0.98 | Its region moved only after about 3 s. Most likely it had asked for 1.5 s of patience, and so was lost only 1.5 s after the suspicion. |
+
+Of the twelve late ticks, none had `seal` as its longest step.
+
+## Is a crash dearer than in 0.6.0?
+
+[One pair of runs](the-city-with-names.md#a-killed-server) with different victims had 0.71 against 0.31. Here the same servers crash at the same moments of a tick, with seed 7351 and one team. One run each.
+
+| Victim, and when | 16a7ad5a: lost | Longest load, ms | 98aec5a8: lost | Longest load, ms |
+| --- | ---: | ---: | ---: | ---: |
+| 2, 400 ms before a close | 0.092 | 434 | 0.127 | 393 |
+| 4, 100 ms before | 0.237 | 369 | 0.272 | 415 |
+| 1, 200 ms after | 0.199 | 587 | 0.077 | 449 |
+| All | 0.528 | | 0.476 | |
+
+So there is no regression: the victim and the moment matter more than the build. A quarter of the city on servers of one core, on a busy machine, could not tell.
+There both builds had loads of about a second, and a first crash cost 0.19 and 0.79 in runs whose ticks before it took 190 and 380 ms.
