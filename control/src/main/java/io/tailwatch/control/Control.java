@@ -1,10 +1,10 @@
 package io.tailwatch.control;
 
-import io.tailwatch.model.Schedule;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;

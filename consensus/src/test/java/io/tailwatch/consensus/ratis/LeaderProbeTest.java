@@ -67,7 +67,8 @@ class LeaderProbeTest {
 
     @Test
     void aLongStallCountsOnce() {
-        assertThat(LongStream.rangeClosed(1, 9).map(second -> firstVerdict(1, 1000 * second))).allMatch(at -> at >= 0);
+        assertThat(LongStream.rangeClosed(1, 9).map(second -> firstVerdict(1, 1000 * second)))
+                .allMatch(at -> at >= 0);
     }
 
     /** Enough of its heartbeats get through that neither the failure detector nor Ratis would replace it. */

@@ -119,7 +119,11 @@ final class Slowness {
                     (double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, RecentWaits.SLOW_MILLIS));
             for (int i = 0; i < SYMPTOMS.size(); i++) {
                 double wait = switch (SYMPTOMS.get(i)) {
-                    case LINK -> Math.min(distance.excess((double) liveness.roundTripMillis(), liveness.hasMajority() ? elapsed : 0), 2 * LONGEST_WAY_MILLIS);
+                    case LINK ->
+                        Math.min(
+                                distance.excess(
+                                        (double) liveness.roundTripMillis(), liveness.hasMajority() ? elapsed : 0),
+                                2 * LONGEST_WAY_MILLIS);
                     case CORES -> coreWait.sample(elapsed);
                     case DISK -> diskWait;
                     case LOSS -> MILLIS_A_BREAK * liveness.linkBreaks();
@@ -153,10 +157,10 @@ final class Slowness {
             return false;
         }
         boolean lasts = switch (symptom) {
-            // If every link has become slow, so has the news of that.
-            case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
+            // If every link has become slow, so has the news of that. The first slow round trip may have been so only one way.
+            case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(2 * own.latest(), LONGEST_WAY_MILLIS);
             case CORES -> own.slowSamples() >= SLOW_CORE_SAMPLES;
- case LOSS -> true;
+            case LOSS -> true;
             case DISK -> leads.getAsBoolean() || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
         };
         return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);
