@@ -82,4 +82,8 @@ for up to 330 ms, idle or loaded. Reading the rules found two ways, and `Slownes
 | It stalled once, for under 350 ms, just as its workers began. One sample then said that it got almost none of its cores. | Four samples in a row must be slow. That delays a true verdict by 150 ms at most. |
 | Its site was over 64 ms from two near ones | The shortest round trip of its first seconds is its distance, up to 150 ms, and only what comes on top counts. A link that is slow from the start passes for a long one. |
 
+The first build took a round trip across a suspend, which is negative, for the distance. That server then stayed drained for good, and three seeds of sixty found it.
+
+A changed seed showed a third way. When all links became slow together, one server's first slow round trip had been slow only one way, so it did not wait long enough for the others' news. It now waits twice that round trip: 0 of 40 seeds drain, against 1.
+
 Comparing a server only with its own zone was the other way to allow for distance, but a zone may have one server.

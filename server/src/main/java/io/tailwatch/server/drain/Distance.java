@@ -17,7 +17,8 @@ final class Distance {
     double excess(double roundTripMillis, double elapsedMillis) {
         inTouchMillis += elapsedMillis;
         if (inTouchMillis >= FROM_MILLIS && inTouchMillis < UNTIL_MILLIS && elapsedMillis > 0) {
-            millis = Math.min(millis, roundTripMillis);
+            // One that spans a suspend of this machine is negative.
+            millis = Math.clamp(roundTripMillis, 0, millis);
         }
         return Math.max(0, roundTripMillis - millis);
     }

@@ -157,7 +157,8 @@ final class Slowness {
             return false;
         }
         boolean lasts = switch (symptom) {
-            // If every link has become slow, so has the news of that. The first slow round trip may have been so only one way.
+            // If every link has become slow, so has the news of that. The first slow round trip may have been so only
+            // one way.
             case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(2 * own.latest(), LONGEST_WAY_MILLIS);
             case CORES -> own.slowSamples() >= SLOW_CORE_SAMPLES;
             case LOSS -> true;

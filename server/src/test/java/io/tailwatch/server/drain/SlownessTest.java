@@ -75,6 +75,18 @@ class SlownessTest {
         assertThat(seen).containsExactly(Symptom.LINK);
     }
 
+    @Test
+    void aSuspendInItsFirstSecondsIsNoDistance() {
+        run(3000, 0, 0.1);
+        roundTripMillis = -400;
+        run(100, 0, 0.1);
+        roundTripMillis = 0;
+
+        run(20_000, 0, 0.1);
+
+        assertThat(seen).isEmpty();
+    }
+
     private void run(int millis, double coresWanted, double coresGot) {
         for (int done = 0; done < millis; done += STEP_MILLIS) {
             step(STEP_MILLIS, coresWanted, coresGot);
