@@ -12,4 +12,7 @@ Status: open.
 **Tried: eight trail queries in the warm-up.** Its one run cost eight ticks and took 210 s, against 162 s, so it was not kept. Most of those ticks came with the first stop, while the servers were still cold from the start.
 In the others all regions were slow at once, so a busy host may have had a part. A smaller first region for a restarted server was not tried, nor was anything for a lost zone.
 
+**On pinned servers.** With the city on five servers of 4 cores in one team, [three restarts in turn](../../runs/bad-hours.md) cost nothing. With a quarter of it on servers of one core, each cost 0.03 to 0.05 of a tick.
+That loss came with the stop, and not the return: the region moves within three ticks, in which the cluster's CPU time doubled. Giving a region up in several steps was not tried.
+
 **Tests.** `SickServerTest.aRestartCostsNoTickThoughItsCodeIsColdWhenItGetsARegion` and `aLostZoneCostsABusyClusterTwoTicksAtMost`, both expected to fail. The simulation has no compiler, so the first makes matching 20 times dearer for two seconds. Without that, three seeds lost no tick.
