@@ -42,6 +42,9 @@ final class Hotspot {
     /** Members that have left the spot stay members. So once it is so many windows old, it starts afresh if it doubles or is full. */
     private static final int WINDOWS_TO_GROW = 4;
 
+    /** With no room for more roads it would keep a new spot out, so it lasts only so long. */
+    private static final int TICKS_WHEN_FULL = 16;
+
     private final RoadIndex index;
     private final PathStore paths;
     private final MemoryBudget budget;
@@ -127,8 +130,9 @@ final class Hotspot {
         grownSize = grown ? grownSize : slots.size();
         return tick - usedTick > LEFT_TICKS
                 || removed == slots.size()
+                || (roads.isFull() && age > TICKS_WHEN_FULL)
                 || bytes > 2 * (budget.limit() / BUDGET_PARTS)
-                || (grown && (room() <= 0 || roads.isFull() || slots.size() > 2 * grownSize));
+                || (grown && (room() <= 0 || slots.size() > 2 * grownSize));
     }
 
     private void clear() {
@@ -152,21 +156,22 @@ final class Hotspot {
     }
 
     /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
-    boolean enlistPacked(long[] keys, int count, int leastFounders) {
-        if (count < (isEmpty() ? leastFounders : FEW_NEWCOMERS)) {
+    boolean enlistPacked(long[] keys, int count) {
+        if (count < (isEmpty() ? PackedPaths.FOUNDERS : FEW_NEWCOMERS)) {
             return false;
         }
-        IntArrayList packed = IntArrayList.toList(
-                Arrays.stream(keys, 0, count).mapToInt(SlotKeys::slot).filter(paths::holds));
-        boolean enough = read(() -> {
-                    PackedPaths.keep(packed, paths, this::isAmongMembers, leastFounders);
-                    return packed.size();
-                })
-                >= FEW_NEWCOMERS;
-        if (enough) {
-            enlist(packed);
+        PackedPaths some = new PackedPaths(
+                paths,
+                Arrays.stream(keys, 0, count)
+                        .mapToInt(SlotKeys::slot)
+                        .filter(paths::holds)
+                        .toArray());
+        IntArrayList packed = new IntArrayList();
+        if (read(() -> packed.addAll(some.pick(this::isAmongMembers)) ? packed.size() : 0) < FEW_NEWCOMERS) {
+            return false;
         }
-        return enough;
+        enlist(packed, some.founded);
+        return true;
     }
 
     private boolean isAmongMembers(long point, int indexInWindow) {
@@ -195,7 +200,7 @@ final class Hotspot {
     }
 
     /** Makes members of some paths that are held, as far as there is room. */
-    void enlist(IntArrayList some) {
+    void enlist(IntArrayList some, boolean bringRoads) {
         long stamp = lock.writeLock();
         try {
             int[] strangers = some.intStream()
@@ -204,7 +209,7 @@ final class Hotspot {
                     .toArray();
             for (int done = 0, count; done < strangers.length && room() > 0; done += count) {
                 count = Math.min(strangers.length - done, room());
-                add(Arrays.copyOfRange(strangers, done, done + count));
+                add(Arrays.copyOfRange(strangers, done, done + count), bringRoads);
                 charge();
             }
         } finally {
@@ -213,7 +218,7 @@ final class Hotspot {
     }
 
     /** From the middle outwards, so that the roads follow a crowd that drifts. */
-    private void add(int[] some) {
+    private void add(int[] some, boolean bringRoads) {
         while (ticks.size() < window) {
             ticks.add(new HotspotTick(roads, index.landmarks()));
         }
@@ -221,8 +226,8 @@ final class Hotspot {
         for (int step = 0; step < window; step++) {
             int at = window / 2 + (step % 2 == 0 ? step / 2 : -1 - step / 2);
             paths.points(some, some.length, at, points);
-            if (step == 0) {
-                Arrays.stream(points).forEach(roads::add);
+            if (step == 0 && bringRoads) {
+                roads.found(points);
             }
             ticks.get(window - 1 - at).addAll(points);
         }
