@@ -47,8 +47,9 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [ledgers](ledgers.md) | Can the forest be halved on five regions? | By a quarter in a city and a third or more in a country: floors in place of most distances, and gates between cities | Yes |
 | [packed-labels](packed-labels.md) | How can far distances be cheaper? | Order hubs by the ways that they cover, and pack each in an int | Yes |
 | [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
-| [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. A patch awaits a trial on real servers. | No |
+| [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. Its patch lost. | No: see [a-cheaper-spot](a-cheaper-spot.md) |
 | [where-matching-goes](where-matching-goes.md) | Can a quarter come off matching by day? | Not shown. Probes are 9% of it and the profile is flat. Five options are priced, and none is built. | Yes |
+| [a-cheaper-spot](a-cheaper-spot.md) | What makes work uneven, and a hot spot late? | The spot's own surges, not the balancer. One table of distances for all ticks and riders cuts its worst tick sixfold on five regions. Forty still miss. | |
 
 ## Regions and the tick
 
@@ -74,6 +75,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 | [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
+| [teams](teams.md) | Can spare servers make a stall cost nothing? | Teams that form and merge by time and memory: 0.11 ticks lost to pauses, against 1.95 | |
 
 ## Saving positions
 
@@ -95,6 +97,9 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
 | [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
+| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free; in Kafka, that of the record's timestamp | |
+| [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
+| [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 
 ## Queries and results
 
@@ -156,6 +161,10 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [refusing-cheaply](refusing-cheaply.md) | How does a full shard tell riders from a flood? | A Bloom filter that follows the query table | Yes |
 | [what-a-first-load-compiles](what-a-first-load-compiles.md) | Would a wider warm-up of matching spare the first ticks? | Probably little: the search is a tenth of what one server then compiles. | No |
 | [a-heap-full-of-both](a-heap-full-of-both.md) | Does a heap that is full of both queries and positions run out? | Not in runs with small heaps | Yes |
+| [changing-replicas](changing-replicas.md) | How does a running cluster change its replicas, and should five be the default? | One entry, which travels with the members. No: five cost 18% of the room. | |
+| [quick-elections](quick-elections.md) | How is a stalled leader replaced in time for its tick? | Followers that lack an overdue entry give it 80 ms; the new leader calls on the gateways to repeat | |
+| [the-peak](the-peak.md) | What does a query cost, and how do a million fit five servers? | A region gets one room, and bounds its guests' watches and probes itself. So a query is charged only where it is served. | |
+| [fixed-cost](fixed-cost.md) | What does a server cost with no load, and at its start? | A tenth of a core, and 18 core-seconds. A quarter fewer wake-ups saved almost nothing. Capped scouts and frames in pieces did pay. | |
 
 ## Running a cluster
 
