@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderedChangesTest {
     private static final long NOW = 1_800_000_000;
@@ -121,6 +122,18 @@ class OrderedChangesTest {
                 assertThat(Rides.standing(log, ride)).isEmpty();
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/queries/tie-of-two-partitions-goes-by-arrival.md",
+            withExceptions = AssertionError.class)
+    void aStartFollowsItsOwnPartitionsEndThoughAnotherPartitionsStartCameFirst() {
+        log.change(NOW, start("ride", "1", NOW).at(new Sequence(0, 1)));
+        log.change(NOW, end("ride", NOW).at(new Sequence(1, 1)));
+        log.change(NOW, start("ride", "2", NOW).at(new Sequence(1, 2)));
+
+        assertThat(Rides.standing(log, RIDE)).isPresent();
     }
 
     @Test
