@@ -1,6 +1,6 @@
 # Each rule stays quiet for ten healthy minutes and then fires, at Prometheus's default intervals of one minute.
 # Run with: promtool test rules alerts-test.yml
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, alerts-archive.yml]
 evaluation_interval: 1m
 tests:
   - name: a subscriber of an empty feed is no fault, but a pause of the ticks is
@@ -134,6 +134,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, outcome: late}
             exp_annotations: {summary: '50% of positions are late'}
+  - name: phones have conflicts and late fixes, and then half of their fixes conflict
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_fixes_with_max_age_total', values: 0+1000x30}
+      - {series: 'tailwatch_positions_total{outcome="accepted"}', values: 0+800x15 12470+470x14}
+      - {series: 'tailwatch_positions_total{outcome="conflict"}', values: 0+170x15 3050+500x14}
+      - {series: 'tailwatch_positions_total{outcome="late"}', values: 0+30x30}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsRefused, eval_time: 15m}
+      - alertname: TailwatchPositionsRefused
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, outcome: conflict}
+            exp_annotations: {summary: '50% of positions are conflict'}
+  - name: a fleet without phones has no allowance
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_fixes_with_max_age_total', values: 0x30}
+      - {series: 'tailwatch_positions_total{outcome="accepted"}', values: 0+970x30}
+      - {series: 'tailwatch_positions_total{outcome="conflict"}', values: 0+30x30}
+    alert_rule_test:
+      - alertname: TailwatchPositionsRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, outcome: conflict}
+            exp_annotations: {summary: '3% of positions are conflict'}
   - name: requests are refused, and every third scrape fails
     interval: 1m
     input_series:
@@ -329,3 +355,53 @@ tests:
       - {series: 'tailwatch_owner{instance="a"}', values: 1x3 0x6}
     alert_rule_test:
       - {alertname: TailwatchPositionsStopped, eval_time: 9m}
+  - name: one archive stops writing, and another dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tailwatch-archive", instance="a"}', values: 1x20}
+      - {series: 'tailwatch_archive_silent_seconds{job="tailwatch-archive", instance="a"}', values: 1x10 60+60x9}
+      - {series: 'up{job="tailwatch-archive", instance="b"}', values: 1x10 0x9}
+    alert_rule_test:
+      - {alertname: TailwatchArchiveStopped, eval_time: 10m}
+      - alertname: TailwatchArchiveStopped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tailwatch-archive, instance: a}
+            exp_annotations: {summary: 'The archive writes no ticks, and soon loses them for good'}
+          - exp_labels: {severity: page, job: tailwatch-archive, instance: b}
+            exp_annotations: {summary: 'The archive writes no ticks, and soon loses them for good'}
+  - name: the only archive leaves the list of targets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tailwatch-archive", instance="a"}', values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: TailwatchArchiveStopped, eval_time: 10m}
+      - alertname: TailwatchArchiveStopped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tailwatch-archive}
+            exp_annotations: {summary: 'The archive writes no ticks, and soon loses them for good'}
+  - name: an archive misses ticks
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_archive_since_gap_seconds{instance="a"}', values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf 30+60x19}
+    alert_rule_test:
+      - {alertname: TailwatchArchiveMissedTicks, eval_time: 10m}
+      - alertname: TailwatchArchiveMissedTicks
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'a has missed ticks for good; its output says which'}
+      - {alertname: TailwatchArchiveMissedTicks, eval_time: 27m}
+  - name: an archive's volume fills
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_archive_written_bytes_total{instance="a"}', values: 0+1000x30}
+      - {series: 'tailwatch_archive_free_bytes{instance="a"}', values: 1000000x10 50000x19}
+    alert_rule_test:
+      - {alertname: TailwatchArchiveNearlyFull, eval_time: 10m}
+      - alertname: TailwatchArchiveNearlyFull
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'a has room for under two hours more: add disk, or lower --keep-hours'}

@@ -43,9 +43,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'A recent tick had only {{ $value | humanizePercentage }} of the usual positions'}
       - alert: TailwatchPositionsRefused
+        # Phones that send with max_age_ms have conflicts when two uploads meet in a tick, and late fixes after tunnels.
         expr: >
           sum by (outcome) (rate(tailwatch_positions_total{outcome!="accepted"}[5m]))
           / scalar(sum(rate(tailwatch_positions_total[5m]))) > 0.001
+          unless sum by (outcome) (rate(tailwatch_positions_total{outcome="conflict"}[5m]))
+          < 0.25 * scalar(sum(rate(tailwatch_fixes_with_max_age_total[5m])))
+          unless sum by (outcome) (rate(tailwatch_positions_total{outcome="late"}[5m]))
+          < 0.05 * scalar(sum(rate(tailwatch_fixes_with_max_age_total[5m])))
         for: 5m
         labels: {severity: warning}
         annotations: {summary: '{{ $value | humanizePercentage }} of positions are {{ $labels.outcome }}'}

@@ -1,12 +1,12 @@
 // Starts the page, and shows what its address names.
 
 import { ClusterView } from './cluster.js';
-import { byId, showError } from './dom.js';
+import { byId, complain, showError } from './dom.js';
 import { faultOf } from './ids.js';
 import { IncidentView } from './incident.js';
 import { addressOf, RiderView } from './rider.js';
 import { createMap } from './roads.js';
-import { hasToken, setToken } from './servers.js';
+import { onSignIn } from './signin.js';
 
 const VIEWS = ['rider', 'cluster', 'incident'];
 
@@ -63,11 +63,6 @@ function resetField() {
   complain('rider', '');
 }
 
-function complain(input, message) {
-  byId(`${input}-problem`).textContent = message;
-  byId(input).ariaInvalid = message !== '';
-}
-
 byId('show-rider').onclick = () => go({ view: null });
 byId('show-cluster').onclick = () => go({ view: 'cluster' });
 byId('show-incident').onclick = () => go({ view: 'incident' });
@@ -83,25 +78,6 @@ byId('pick').onsubmit = (event) => {
   if (!faultOf(rider)) go(addressOf(rider));
 };
 
-byId('change-token').hidden = !hasToken();
-byId('change-token').onclick = () => {
-  byId('sign-in').hidden = false;
-  byId('token').focus();
-};
-
-byId('sign-in').onsubmit = (event) => {
-  event.preventDefault();
-  // Tokens are pasted from files and chats, with the quotes and the header that stood round them.
-  const token = byId('token').value.replace(/^\s*Bearer\s|["'‘’“”\s]|,\s*$/gi, '');
-  const usable = /^[!-~]+$/.test(token);
-  complain('token', usable ? '' : 'That is not a token: it has characters that no token has.');
-  if (!usable) return;
-  setToken(token);
-  byId('token').value = '';
-  byId('sign-in').hidden = true;
-  byId('change-token').hidden = false;
-  start().catch(showError);
-};
-
+onSignIn(() => start().catch(showError));
 showAddress(false);
 start().catch(showError);

@@ -64,3 +64,8 @@ export function keepChecking(check) {
 export function setText(id, text) {
   if (byId(id).textContent !== text) byId(id).textContent = text;
 }
+
+export function complain(input, message) {
+  byId(`${input}-problem`).textContent = message;
+  byId(input).ariaInvalid = message !== '';
+}

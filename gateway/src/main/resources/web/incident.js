@@ -6,6 +6,7 @@ import { PathLine } from './unseen.js';
 import { STEADY_SILENCE_TICKS } from './fleet.js';
 
 const CLOSEST_ZOOM = 17;
+const LONGEST_SHOWN = 5;
 
 export class IncidentView {
   #map;
@@ -33,18 +34,35 @@ export class IncidentView {
   }
 
   async #open(file) {
-    this.#incident = file ? await file.text().then(read).catch(() => null) : null;
+    this.show(file ? await file.text().then(read).catch(() => null) : null);
     setText('incident-problem', file && !this.#incident ? `“${file.name}” is not a paths.geojson with each tick's ranks. Run tailwatch incident to write one.` : '');
+  }
+
+  /** What `read` gives, or null for nothing. */
+  show(incident) {
+    this.#incident = incident;
     byId('incident').hidden = !this.#incident;
     this.#layer.clearLayers();
     if (!this.#incident) return;
-    const { query, measure, from, until, tickMs, rider } = this.#incident;
+    const { query, measure, from, until, tickMs, rider, matches, report } = this.#incident;
     setText('incident-rider', `Rider ${rider.vehicle}`);
     const asked = `${query === undefined ? '' : `query ${query}, `}${measure === 'trail' ? 'by trail, ' : ''}`;
     setText('incident-query', `${asked}${tickMs ? `${timeOf(from, tickMs)} to ${timeOf(until, tickMs)}` : `ticks ${from} to ${until}`}`);
     Object.assign(byId('incident-tick'), { min: 0, max: until - from }).value = until - from;
+    setText('incident-report', report ?? '');
+    byId('incident-longest').replaceChildren(...matches.slice(0, LONGEST_SHOWN).map((match) => this.#shortcutTo(match)));
     this.#frame();
     this.#draw();
+  }
+
+  #shortcutTo({ vehicle, ticksListed, ranks }) {
+    const button = element('button', '', `${vehicle}: ${ticksListed} of ${ranks.length} ticks`);
+    button.title = 'Go to the last tick that lists it';
+    button.onclick = () => {
+      byId('incident-tick').value = ranks.findLastIndex((rank) => rank > 0);
+      this.#draw();
+    };
+    return button;
   }
 
   /** The rider's whole way is faint. The window that ends at the chosen tick is drawn as the live view draws it. */
@@ -89,7 +107,7 @@ const timeOf = (tick, tickMs) => new Date(tick * tickMs).toLocaleString([], { da
 const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
-function read(text) {
+export function read(text) {
   const file = JSON.parse(text);
   const { measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, incomplete_ticks: incomplete, features } = file;
   const query = shown(file.query_text, file.query_name);
@@ -104,5 +122,5 @@ function read(text) {
       .map(([lon, lat], i) => ({ tick: properties.ticks[i], lat, lon })),
   }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
-  return { query, measure, from, until, window, tickMs, rider, matches, incomplete: new Set(incomplete) };
+  return { query, measure, from, until, window, tickMs, rider, matches, incomplete: new Set(incomplete), report: file.report };
 }

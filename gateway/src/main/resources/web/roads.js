@@ -36,8 +36,8 @@ function draw(canvas, { side, lines }, zoom) {
 }
 
 /** A reload waits for no server, since it may have an alarm to bring back. */
-export async function createMap(signal) {
-  const ask = () => status().then(() => call('v1/map/bounds'));
+export async function createMap(signal, findServer = status) {
+  const ask = () => findServer().then(() => call('v1/map/bounds'));
   setting.bounds = await (setting.bounds
     ? Promise.race([ask().catch(() => null), pause(RELOAD_PATIENCE_MS)]).then((asked) => asked ?? setting.bounds)
     : persist(ask, signal, showError));

@@ -1,5 +1,8 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.model.CaseRequest;
+import io.tailwatch.tools.archive.AskedTicks;
+import java.util.ArrayList;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
@@ -29,12 +32,10 @@ import picocli.CommandLine.Option;
         name = "incident",
         description = "Works out a past ride's results from an archive, with the paths of its rider and matches.",
         footer = "  tailwatch incident --archive /srv/evidence --graph city --query 7 \\%n"
-                + "      --from 1790000000 --until 1790000600 --out case-7%n"
+                + "      --from 2026-09-21T22:15+02:00 --until 2026-09-21T22:25+02:00 --out case-7%n"
                 + "  tailwatch incident --archive /srv/evidence --graph city --rider 5 \\%n"
-                + "      --measure trail --from 1790000000 --until 1790000600 --out rider-5")
+                + "      --measure trail --exclude 9 --from 1790000000 --until 1790000600 --out rider-5")
 final class IncidentCommand implements Callable<Integer> {
-    private static final int MOST_HOLES = 20;
-
     @Option(names = "--archive", paramLabel = "DIR", required = true, description = "The folder written by archive.")
     private Path archive;
 
@@ -66,11 +67,21 @@ final class IncidentCommand implements Callable<Integer> {
             description = "With --rider: " + Measure.CHOICES + " (default: same_tick).")
     private @Nullable String measure;
 
-    @Option(names = "--from", paramLabel = "TICK", required = true, description = "The first tick wanted.")
-    private long from;
+    @Option(
+            names = "--exclude",
+            paramLabel = "ID",
+            description = "With --rider: a vehicle to leave out, such as the rider's own car. May be repeated.")
+    private List<String> exclude = new ArrayList<>();
 
-    @Option(names = "--until", paramLabel = "TICK", required = true, description = "The last tick wanted.")
-    private long until;
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            required = true,
+            description = "The first tick wanted, or an ISO time with a zone.")
+    private String from;
+
+    @Option(names = "--until", paramLabel = "TIME", required = true, description = "The last one.")
+    private String until;
 
     @Option(
             names = "--out",
@@ -92,11 +103,15 @@ final class IncidentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (from < 0 || until < from || until > 1L << 62) {
+        // Java puts this in place of an argument's bytes that the locale cannot read.
+        if ((query + " " + rider + exclude).contains("\uFFFD")) {
             throw new BadInputException(
-                    "--from and --until must be ticks, with --from first, not %d and %d".formatted(from, until));
+                    "the name is not text in this locale: set LC_ALL=C.UTF-8, or give the name's number");
         }
-        Incident incident = find();
+        CaseRequest request =
+                new CaseRequest(query, rider, k, measure, exclude, from, until, history, partial).checked("--");
+        long ticks = AskedTicks.of(new Archive(archive), request).count();
+        Incident incident = Incident.of(new Archive(archive), graphs, request);
         Query asked = incident.query();
         DurableFiles.createFolder(out);
         List<Result> results = incident.results();
@@ -120,77 +135,13 @@ final class IncidentCommand implements Callable<Integer> {
                 EvidenceTable.shown(asked.rider(), asked.names().rider()),
                 incident.fromTick(),
                 incident.untilTick(),
-                results.size() == until - from + 1 ? "" : ", which are all that it had of those asked for");
-        System.out.print(summary(results, findings.sightings()));
-        System.out.printf("The thinnest tick that these results depend on had %d positions.%n", findings.fewest());
-        System.out.print(warning(findings.holes()));
-        incident.gaps()
-                .forEach(gap -> System.out.printf(
-                        "The archive lacks all or part of %s. Results that need them are incomplete, and may miss a follower.%n",
-                        gap));
+                results.size() == ticks ? "" : ", which are all that it had of those asked for");
+        System.out.print(IncidentReport.of(
+                incident,
+                results,
+                findings,
+                sightings -> EvidenceTable.of(
+                        sightings, seen -> "ticks %d to %d".formatted(seen.firstTick(), seen.lastTick()))));
         return 0;
-    }
-
-    private Incident find() throws IOException {
-        // Java puts this in place of an argument's bytes that the locale cannot read.
-        if ((query + " " + rider).contains("\uFFFD")) {
-            throw new BadInputException(
-                    "the name is not text in this locale: set LC_ALL=C.UTF-8, or give the name's number");
-        }
-        OptionalInt number = history == null ? OptionalInt.empty() : OptionalInt.of(history);
-        if (query != null && rider == null) {
-            if (k != null || measure != null) {
-                throw new BadInputException(
-                        "a query has its own k and measure: to choose others, give --rider in place of --query");
-            }
-            return new Incident(new Archive(archive), number, graphs, query, from, until, partial);
-        }
-        if (query != null || rider == null) {
-            throw new BadInputException("give either --query or --rider");
-        }
-        ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
-        Query supposed = Query.of("0", rider, k == null ? Query.DEFAULT_K : k).by(EnumNames.measure(measure));
-        return new Incident(new Archive(archive), number, graphs, supposed, from, until, partial);
-    }
-
-    private static String summary(List<Result> results, List<Sighting> sightings) {
-        long unseen = results.stream()
-                .filter(result -> result.status() == Status.NO_PATH)
-                .count();
-        if (unseen == results.size()) {
-            return "The rider has no position in these ticks. Check the id and the time: this is no all-clear.\n";
-        }
-        long incomplete = results.stream()
-                .filter(result -> result.status() == Status.INCOMPLETE)
-                .count();
-        String leftOut = incomplete == 0
-                ? ""
-                : "%d of the %d results are incomplete. Their vehicles are in the files, and not counted here.%n"
-                        .formatted(incomplete, results.size());
-        String listed = sightings.isEmpty()
-                ? "No vehicle was listed%s, which is no proof of safety.\n"
-                        .formatted(incomplete == 0 ? "" : " in an exact result")
-                : EvidenceTable.of(sightings, seen -> "ticks %d to %d".formatted(seen.firstTick(), seen.lastTick()))
-                        + "Strangers who share the rider's route stay listed too.\n";
-        return unseen == 0
-                ? leftOut + listed
-                : leftOut + listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());
-    }
-
-    private static String warning(List<Hole> holes) {
-        if (holes.isEmpty()) {
-            return "";
-        }
-        String longest = holes.stream()
-                .sorted(Comparator.comparingLong(hole -> hole.firstTick() - hole.lastTick()))
-                .limit(MOST_HOLES)
-                .sorted(Comparator.comparingLong(Hole::firstTick))
-                .map(hole -> "  " + hole + "\n")
-                .collect(Collectors.joining());
-        return "These ticks had under half of the usual positions, so results of them and of the windows after may miss a follower:\n"
-                + longest
-                + (holes.size() > MOST_HOLES
-                        ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES)
-                        : "");
     }
 }

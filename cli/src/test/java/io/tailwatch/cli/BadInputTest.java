@@ -94,6 +94,9 @@ class BadInputTest {
             incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --query 1 --rider 1 | either --query or --rider
             incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --query 1 --k 3 | its own k and measure
             incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --rider 1 --k 101 | --k is 101
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --query 1 --exclude 3 | its own exclusions
+            incident --archive @/a --graph @/g --from 2026-09-21T22:15 --until 1 --out @/i --rider 1 | a time with a zone
+            incident --archive @/a --graph @/g --from 2 --until 1 --out @/i --rider 1 | with from first
             incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --rider 1 --measure near | same_tick or trail
             cluster --graph @/g --data @/c --servers 0 | --servers is 0
             cluster --graph @/g --data @/c --clock sundial | wall or manual

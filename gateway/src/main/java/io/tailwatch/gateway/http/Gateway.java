@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.connections.ConnectionLimit;
@@ -85,12 +86,7 @@ public final class Gateway implements AutoCloseable {
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);
         IdleConnections idle = new IdleConnections(parts.platform()::nanos);
         ConnectionLimit limit = new ConnectionLimit(maxConnections, loops, parts.keys() != null, idle);
-        Vertx eventLoops = Vertx.builder()
-                .withTransport(Connections.limitedBy(limit))
-                .with(new VertxOptions()
-                        .setEventLoopPoolSize(loops)
-                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
-                .build();
+        Vertx eventLoops = eventLoops(loops, limit);
         AuditLog audit = new AuditLog(parts);
         LoadBoard loads = new LoadBoard(parts);
         Routes routes = new Routes(parts, memory, loads, audit);
@@ -143,7 +139,8 @@ public final class Gateway implements AutoCloseable {
         audit.close().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
     }
 
-    private Future<?> listen(Context eventLoop, RequestMemory memory, IdleConnections idle, int maxStreams) {
+    /** @param certificates turn on TLS */
+    static HttpServerOptions options(@Nullable KeyCertOptions certificates) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
@@ -155,18 +152,33 @@ public final class Gateway implements AutoCloseable {
                 .setAcceptBacklog(ACCEPT_BACKLOG)
                 .setTcpKeepAlive(true)
                 .setIdleTimeout(IDLE_SECONDS);
-        KeyFiles keys = parts.keys();
-        if (keys != null) {
+        if (certificates != null) {
             options.setSsl(true)
                     .setSslHandshakeTimeout(HANDSHAKE_SECONDS)
                     .setSslEngineOptions(Keys.engine())
-                    .setKeyCertOptions(KeyCertOptions.wrap(new HttpsCertificates(keys, parts::calledHost)));
+                    .setKeyCertOptions(certificates);
         }
+        return options;
+    }
+
+    static Vertx eventLoops(int count, ConnectionLimit limit) {
+        return Vertx.builder()
+                .withTransport(Connections.limitedBy(limit))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(count)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
+    }
+
+    private Future<?> listen(Context eventLoop, RequestMemory memory, IdleConnections idle, int maxStreams) {
+        KeyFiles keys = parts.keys();
+        HttpServerOptions options =
+                options(keys == null ? null : KeyCertOptions.wrap(new HttpsCertificates(keys, parts::calledHost)));
         return eventLoop
                 .owner()
                 .createHttpServer(options)
                 .requestHandler(routes.handler(eventLoop, maxStreams))
-                .invalidRequestHandler(routes::refuseMalformed)
+                .invalidRequestHandler(Routes::refuseMalformed)
                 .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
                 .connectionHandler(connection -> Connections.prepare(connection, memory, idle))
                 // Given a name, Vert.x would ask only /etc/hosts and DNS, and not the system.

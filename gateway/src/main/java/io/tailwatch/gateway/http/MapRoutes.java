@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.roads.RoadGraph;
+import java.util.function.Supplier;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -23,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class MapRoutes {
     private static final int MAX_WAITING = 256;
 
-    private record Atlas(Bounds bounds, RoadTiles tiles, RegionGrid regions) {}
+    private record Atlas(Bounds bounds, RoadTiles tiles) {}
 
-    private final GatewayParts parts;
+    private final Supplier<RoadGraph> graph;
 
     // With no core thread it needs no closing: its thread ends when idle.
     private final Executor drawer = new ThreadPoolExecutor(
@@ -42,8 +44,10 @@ final class MapRoutes {
     /** Made for the first viewer, on the drawer's thread. */
     private volatile @Nullable Atlas atlas;
 
-    MapRoutes(GatewayParts parts) {
-        this.parts = parts;
+    private volatile @Nullable RegionGrid grid;
+
+    MapRoutes(Supplier<RoadGraph> graph) {
+        this.graph = graph;
     }
 
     CompletableFuture<byte[]> bounds() {
@@ -57,9 +61,15 @@ final class MapRoutes {
         return draw(atlas -> atlas.tiles().tile(zoom, column, row));
     }
 
-    CompletableFuture<byte[]> regions() {
-        return draw(atlas -> Map.of(
-                "owners", parts.regions().get().map(atlas.regions()::owners).orElse(new int[0][])));
+    CompletableFuture<byte[]> regions(GatewayParts parts) {
+        return draw(atlas -> {
+            RegionGrid known = grid;
+            if (known == null) {
+                known = new RegionGrid(parts.roads(), new Window(parts.config().window()), atlas.bounds());
+                grid = known;
+            }
+            return Map.of("owners", parts.regions().get().map(known::owners).orElse(new int[0][]));
+        });
     }
 
     private CompletableFuture<byte[]> draw(Function<Atlas, Object> drawing) {
@@ -69,10 +79,7 @@ final class MapRoutes {
     private Atlas atlas() {
         Atlas known = atlas;
         if (known == null) {
-            RoadIndex roads = parts.roads();
-            Bounds bounds = Bounds.of(roads.graph());
-            Window window = new Window(parts.config().window());
-            known = new Atlas(bounds, new RoadTiles(roads.graph()), new RegionGrid(roads, window, bounds));
+            known = new Atlas(Bounds.of(graph.get()), new RoadTiles(graph.get()));
             atlas = known;
         }
         return known;

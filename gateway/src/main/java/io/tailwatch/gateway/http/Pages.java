@@ -20,6 +20,7 @@ final class Pages {
             "icon.svg",
             "app.js",
             "api.js",
+            "signin.js",
             "servers.js",
             "list.js",
             "evidence.js",
@@ -55,9 +56,21 @@ final class Pages {
         OWN_FILES.forEach(name -> load("/" + name, "/web/" + name));
     }
 
+    /** The same page, started by a script that shows only incidents. */
+    static Pages ofArchive() {
+        Pages pages = new Pages();
+        pages.load("/app.js", "/web/archive.js");
+        pages.byPath.remove("/openapi.yaml");
+        return pages;
+    }
+
     void addTo(Router router, OtherOrigins origins) {
         // A page may outlive every server that was a member when it loaded, so the policy cannot list them.
-        String scheme = origins.parts().keys() == null ? "http:" : "https:";
+        addTo(router, origins.parts().keys() == null ? "http:" : "https:");
+    }
+
+    /** @param scheme of the other servers that the page may call, or empty for none */
+    void addTo(Router router, String scheme) {
         byPath.forEach((path, page) -> router.get(path)
                 .handler(request -> request.response()
                         .putHeader("Content-Type", page.mediaType() + "; charset=utf-8")

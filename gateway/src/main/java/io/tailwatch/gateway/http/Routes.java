@@ -75,7 +75,7 @@ final class Routes {
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads, positions::canSnap);
         switches = new SwitchRoutes(parts, bodies);
-        map = new MapRoutes(parts);
+        map = new MapRoutes(() -> parts.roads().graph());
         Gauge.builder("tailwatch.request.bytes", memory, RequestMemory::bytes)
                 .description("Bytes of requests being read or answered, and of replies not read yet")
                 .register(parts.registry());
@@ -97,7 +97,7 @@ final class Routes {
             try {
                 request.params();
             } catch (IllegalArgumentException quotingTheUrl) {
-                refuse(request, new Refusal(400, "the URL is malformed: a % must be followed by two hex digits"));
+                refuse(request, malformedUrl());
                 return;
             }
             router.handle(request);
@@ -168,7 +168,7 @@ final class Routes {
         api.get(Switch.EDGES_PATH).handler(access.withServerPassOr(Right.EXPORT, switches::edges));
         api.get("/v1/map/bounds").handler(access.with(Right.WATCH, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.WATCH, json(map::roads)));
-        api.get("/v1/map/regions").handler(access.with(Right.WATCH, json(_ -> map.regions())));
+        api.get("/v1/map/regions").handler(access.with(Right.WATCH, json(_ -> map.regions(parts))));
         api.get("/v1/status").handler(access.withAnyRight(json(operator::status)));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
         api.probe("/healthz").handler(json(_ -> OperatorRoutes.health()));
@@ -212,8 +212,12 @@ final class Routes {
         }
     }
 
+    static Refusal malformedUrl() {
+        return new Refusal(400, "the URL is malformed: a % must be followed by two hex digits");
+    }
+
     /** Answers a request that is not even HTTP, or whose first lines are too long. */
-    void refuseMalformed(HttpServerRequest request) {
+    static void refuseMalformed(HttpServerRequest request) {
         String cause = String.valueOf(request.decoderResult().cause().getMessage());
         Replies.refuse(
                 request.response().putHeader("Connection", "close"), new Refusal(400, "malformed HTTP: " + cause));

@@ -16,7 +16,7 @@ import org.openqa.selenium.Keys;
 
 @EnabledIfSystemProperty(named = "browser", matches = "true")
 class MapIncidentBrowserTest extends MapInBrowser {
-    private static final String PATHS = """
+    static final String PATHS = """
             {"type":"FeatureCollection","query_text":"7","from_tick":10,"until_tick":12,"window":2,"features":[
             {"properties":{"vehicle_text":"5","ticks":[9,11,12],"silent_ticks":[4,0,0]},
              "geometry":{"type":"LineString","coordinates":[[20,10],[20,10.001],[20.002,10.001]]}},

@@ -91,6 +91,11 @@ public final class Archiver {
         }
     }
 
+    /** On any thread. */
+    public ArchiveProgress progress() {
+        return report.progress();
+    }
+
     /** A handover names every successor, which has its predecessor's authority and tokens. */
     private List<Way> ways() throws IOException {
         List<Way> ways = new ArrayList<>(given.all());

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.CaseRequest;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
@@ -83,6 +84,16 @@ public final class Incident {
                 ArchivedRide.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps),
                 false,
                 graphFolders);
+    }
+
+    public static Incident of(Archive archive, List<Path> graphFolders, CaseRequest request) throws IOException {
+        AskedTicks ticks = AskedTicks.of(archive, request);
+        OptionalInt history = request.history() == null ? OptionalInt.empty() : OptionalInt.of(request.history());
+        String id = request.query();
+        return id == null
+                ? new Incident(
+                        archive, history, graphFolders, request.supposed(), ticks.from(), ticks.until(), request.partial())
+                : new Incident(archive, history, graphFolders, id, ticks.from(), ticks.until(), request.partial());
     }
 
     private Incident(Archive archive, ArchivedRide ride, boolean stood, List<Path> graphFolders) throws IOException {

@@ -99,7 +99,7 @@ final class OpenHistories {
         missed.add(whole + 1, Math.min(origin.lastTick(), lastBeforeAnyOf(itsTenures, origin.firstTick())));
         for (Run run : uncopied(missed.within(unreported))) {
             boolean isEndless = origin.handover() == null && run.last() == origin.lastTick();
-            report.say("Missed %s of cluster %s, which gives no more"
+            report.missed("Missed %s of cluster %s, which gives no more"
                     .formatted(isEndless ? "any ticks from " + run.first() : run, origin.clusterId()));
         }
     }
@@ -107,7 +107,7 @@ final class OpenHistories {
     private void reportUnfound(Limit handover, Collection<ArchiveOrigin> all) throws IOException {
         long last = lastBeforeAnyOf(all.stream(), handover.tick());
         for (Run run : uncopied(TickRanges.of(handover.tick(), last))) {
-            report.say("Missed the ticks of cluster %s, from tick %d%s, since it was never found"
+            report.missed("Missed the ticks of cluster %s, from tick %d%s, since it was never found"
                     .formatted(
                             handover.successor(),
                             run.first(),

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import java.util.OptionalLong;
 import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,6 +25,8 @@ final class Report {
     private long newestTick = -1;
     private long positions;
     private long bytes;
+    private long advancedNanos = System.nanoTime();
+    private OptionalLong missedNanos = OptionalLong.empty();
 
     Report(Consumer<String> out) {
         this.out = out;
@@ -31,6 +34,21 @@ final class Report {
 
     synchronized void say(String line) {
         out.accept(line);
+    }
+
+    /** For ticks that the archive will never have. */
+    synchronized void missed(String line) {
+        missedNanos = OptionalLong.of(System.nanoTime());
+        say(line);
+    }
+
+    synchronized ArchiveProgress progress() {
+        long now = System.nanoTime();
+        return new ArchiveProgress(
+                positions,
+                bytes,
+                (now - advancedNanos) / 1e9,
+                missedNanos.isEmpty() ? Double.POSITIVE_INFINITY : (now - missedNanos.getAsLong()) / 1e9);
     }
 
     synchronized void waiting(String cause) {
@@ -46,7 +64,10 @@ final class Report {
     synchronized void wrote(int window, long tick, int morePositions, long moreBytes) {
         positions += morePositions;
         bytes += moreBytes;
-        newestTick = Math.max(newestTick, tick);
+        if (tick > newestTick) {
+            newestTick = tick;
+            advancedNanos = System.nanoTime();
+        }
         if (!hasBegun || !causesOfWaiting.isEmpty()) {
             say("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
                     .formatted(tick, 2 * Math.max(window, Schedule.LEAST_WINDOW) + SPARE_TICKS));

@@ -125,7 +125,7 @@ final class ShardFollower {
 
     private void miss(Run ticks) {
         if (hasBegun && ticks.last() >= ownFrom) {
-            report.say(missed(new Run(Math.max(ownFrom, ticks.first()), ticks.last())));
+            report.missed(missed(new Run(Math.max(ownFrom, ticks.first()), ticks.last())));
         }
     }
 
@@ -191,7 +191,7 @@ final class ShardFollower {
                 awaited.remove(new TickRanges().addAll(got).addAll(gone));
             }
             got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
-            gone.within(ownFrom, hole.last()).runs().forEach(run -> report.say(missed(run)));
+            gone.within(ownFrom, hole.last()).runs().forEach(run -> report.missed(missed(run)));
             newParts.runs()
                     .forEach(run -> report.say(
                             "Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));

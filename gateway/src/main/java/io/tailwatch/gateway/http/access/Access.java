@@ -49,7 +49,7 @@ public final class Access {
     /** How often {@link #review} is due. */
     public static final Duration REVIEW = Duration.ofMillis(250);
 
-    private static final String CALLER = "caller";
+    static final String CALLER = "caller";
     private static final String BEARER = "Bearer ";
     private static final long DEFAULT_SECONDS = 900;
     private static final long MAX_SECONDS = 4 * 3600;
@@ -236,6 +236,13 @@ public final class Access {
         }
     }
 
+    static void requireRight(Tokens.Token token, Right right) {
+        String lack = lack(new Caller(token, null), new Need(right, false));
+        if (lack != null) {
+            throw new Refusal(403, lack);
+        }
+    }
+
     /** Why the caller may not, or null if it may. A query's token has no right that the token behind it lacks. */
     private static @Nullable String lack(Caller caller, Need need) {
         Grant grant = caller.grant();
@@ -253,7 +260,7 @@ public final class Access {
                 + "'";
     }
 
-    private static @Nullable String bearerOf(HttpServerRequest request) {
+    static @Nullable String bearerOf(HttpServerRequest request) {
         String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
         return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
                 ? header.substring(BEARER.length()).strip()
@@ -269,7 +276,7 @@ public final class Access {
                     400, "Authorization and " + Parameters.TOKEN_PARAMETER + " have different tokens; send one");
         }
         if (text == null) {
-            throw new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
+            throw noToken();
         }
         return tokens.find(text)
                 .filter(_ -> inHeader)
@@ -282,6 +289,10 @@ public final class Access {
                         inHeader
                                 ? "the token is not one of this cluster's"
                                 : Parameters.TOKEN_PARAMETER + " takes only a token for one query"));
+    }
+
+    static Refusal noToken() {
+        return new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
     }
 
     private void admit(RoutingContext request, Grant grant) {

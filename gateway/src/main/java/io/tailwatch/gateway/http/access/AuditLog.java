@@ -1,5 +1,11 @@
 package io.tailwatch.gateway.http.access;
 
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import io.tailwatch.runtime.Platform;
+import io.micrometer.core.instrument.MeterRegistry;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.micrometer.core.instrument.Counter;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -112,7 +118,9 @@ public final class AuditLog {
         }
     }
 
-    private final GatewayParts parts;
+    private final Path folder;
+    private final LongSupplier nowMillis;
+    private final BooleanSupplier knowsTime;
     private final Series done;
     private final Series byPhones;
     private final Series refused;
@@ -127,19 +135,40 @@ public final class AuditLog {
     private boolean failing;
 
     public AuditLog(GatewayParts parts) {
-        this.parts = parts;
-        room = new AuditRoom(
+        this(
                 parts.auditFolder(),
+                parts.platform(),
+                parts.registry(),
+                parts.liveness()::nowMillis,
+                parts.liveness()::knowsTime,
                 () -> DiskRoom.of(parts.liveness(), parts.self().id()));
-        done = new Series(new AuditFiles(parts.auditFolder(), ".jsonl", 32 << 20, room::isAmple));
-        byPhones = new Series(new AuditFiles(parts.auditFolder(), ".phones.jsonl", 4 << 20));
-        refused = new Series(new AuditFiles(parts.auditFolder(), ".refused.jsonl", 1 << 20));
-        polls = new Series(new AuditFiles(parts.auditFolder(), ".polls.jsonl", 1 << 20));
+    }
+
+    /** Outside a cluster, where the machine's own clock must do. */
+    public AuditLog(Path folder, Platform platform, MeterRegistry registry) {
+        this(folder, platform, registry, platform.wall()::millis, () -> true, () -> DiskRoom.ENOUGH);
+    }
+
+    private AuditLog(
+            Path folder,
+            Platform platform,
+            MeterRegistry registry,
+            LongSupplier nowMillis,
+            BooleanSupplier knowsTime,
+            Supplier<DiskRoom> diskRoom) {
+        this.folder = folder;
+        this.nowMillis = nowMillis;
+        this.knowsTime = knowsTime;
+        room = new AuditRoom(folder, diskRoom);
+        done = new Series(new AuditFiles(folder, ".jsonl", 32 << 20, room::isAmple));
+        byPhones = new Series(new AuditFiles(folder, ".phones.jsonl", 4 << 20));
+        refused = new Series(new AuditFiles(folder, ".refused.jsonl", 1 << 20));
+        polls = new Series(new AuditFiles(folder, ".polls.jsonl", 1 << 20));
         lost = Counter.builder("tailwatch.audit.failures")
                 .description("Times that the audit log could not be written, each of which may have lost lines")
-                .register(parts.registry());
+                .register(registry);
         // It waits for the disk, so it shares its loop with nothing.
-        loop = parts.platform().newDiskLoop("audit");
+        loop = platform.newDiskLoop("audit");
         loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
         loop.every(FLUSH, () -> flush(AuditFiles::flush));
     }
@@ -326,11 +355,11 @@ public final class AuditLog {
     }
 
     private Instant now() {
-        return Instant.ofEpochMilli(parts.liveness().nowMillis());
+        return Instant.ofEpochMilli(nowMillis.getAsLong());
     }
 
     private boolean isTimeConfirmed() {
-        return parts.liveness().knowsTime();
+        return knowsTime.getAsBoolean();
     }
 
     private void onAll(Step step) {
@@ -344,7 +373,7 @@ public final class AuditLog {
             if (!failing) {
                 LOG.warn(
                         "Cannot write the audit log in {}: {}. Further failures are only counted.",
-                        parts.auditFolder(),
+                        folder,
                         failure.toString());
             }
             failing = true;

@@ -44,7 +44,9 @@ public final class AuditedRequest {
     }
 
     public static void actsOn(RoutingContext request, String parameter, String value) {
-        request.put(ACTED_ON, Map.of(parameter, value));
+        Map<String, String> all = new TreeMap<>(request.get(ACTED_ON, Map.<String, String>of()));
+        all.put(parameter, value);
+        request.put(ACTED_ON, all);
     }
 
     /** To be called first in the route's handler, since a request that fails has left its route. */

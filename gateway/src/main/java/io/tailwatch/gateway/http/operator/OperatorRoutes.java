@@ -88,9 +88,13 @@ public final class OperatorRoutes {
         Replies.whenDone(
                 request,
                 CompletableFuture.supplyAsync(parts.registry()::scrape, bodies.executor(true)),
-                text -> request.response()
-                        .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-                        .end(text));
+                text -> sendMetrics(request, text));
+    }
+
+    public static void sendMetrics(RoutingContext request, String text) {
+        request.response()
+                .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+                .end(text);
     }
 
     public CompletableFuture<?> closeTick(RoutingContext request) {

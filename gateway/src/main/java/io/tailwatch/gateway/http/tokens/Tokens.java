@@ -82,6 +82,10 @@ public record Tokens(
             tokens.add(Token.generate(right.label(), List.of(right)));
         }
         tokens.add(Token.generate("all", List.of(Right.values())));
+        return create(file, tokens);
+    }
+
+    public static Tokens create(Path file, List<Token> tokens) {
         Tokens created = new Tokens(FORMAT, List.copyOf(tokens), null);
         try {
             DurableFiles.writeNew(file, created.toJson());

@@ -1,0 +1,156 @@
+package io.tailwatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailwatch.gateway.http.cases.CaseSource;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.CaseRequest;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.archive.Archive;
+import io.tailwatch.tools.archive.AskedTicks;
+import io.tailwatch.tools.archive.Incident;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Works out each case in a process of its own, at the lowest priority. A case can take gigabytes and every core, and must
+ * neither pause the archive's writing nor end it.
+ *
+ * <p>The request is one line on the process's input, since others can read its arguments. It answers with a line that names
+ * the rider and then the GeoJSON, or with the cause of its refusal. It ends when its input does.
+ */
+final class CaseProcess implements CaseSource {
+    static final int MOST_TICKS = 7200;
+
+    /** The archive's own heap holds the answer. */
+    private static final int MOST_BYTES = 64 << 20;
+
+    /** What ExitOnOutOfMemoryError exits with. */
+    private static final int OUT_OF_MEMORY = 3;
+
+    private static final List<String> JVM_FLAGS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:MaxRAMPercentage=50",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+DisplayVMOutputToStderr",
+            "-Xlog:disable");
+
+    private final Archive archive;
+    private final List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
+
+    CaseProcess(Archive archive, List<Path> graphs) {
+        this.archive = archive;
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JVM_FLAGS);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), CaseProcess.class.getName()));
+        command.add(archive.path().toString());
+        graphs.forEach(graph -> command.add(graph.toString()));
+    }
+
+    @Override
+    public Case open(CaseRequest request) throws IOException, InterruptedException {
+        long ticks = AskedTicks.of(archive, request).count();
+        if (ticks > MOST_TICKS) {
+            throw new BadInputException("a case has at most %d ticks, not %d; ask for a shorter time".formatted(MOST_TICKS, ticks));
+        }
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write(Json.write(request));
+            input.write('\n');
+            input.flush();
+            // A read from a pipe cannot be interrupted.
+            var reading = new FutureTask<>(() -> process.getInputStream().readNBytes(MOST_BYTES));
+            Thread.ofPlatform().daemon().name("archive-case-reader").start(reading);
+            byte[] answer = reading.get();
+            if (answer.length == MOST_BYTES) {
+                throw new BadInputException(
+                        "the case is over %d MB; ask for a shorter time or a smaller k".formatted(MOST_BYTES >> 20));
+            }
+            return caseOf(process.waitFor(), answer);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } finally {
+            var _ = process.destroyForcibly().onExit().join();
+        }
+    }
+
+    private static Case caseOf(int exitCode, byte[] answer) throws IOException {
+        return switch (exitCode) {
+            case 0 -> {
+                int end = 0;
+                while (answer[end] != '\n') {
+                    end++;
+                }
+                yield new Case(
+                        Json.read(Arrays.copyOf(answer, end), String.class),
+                        Arrays.copyOfRange(answer, end + 1, answer.length));
+            }
+            case Main.BAD_INPUT -> throw new BadInputException(new String(answer, UTF_8));
+            case OUT_OF_MEMORY -> throw new IOException("it needs over half of the machine's memory");
+            default -> throw new IOException("its process exited with " + exitCode + "; see the archive's log");
+        };
+    }
+
+    /** Takes the archive's folder, and then each graph's. */
+    public static void main(String[] args) throws IOException {
+        var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        CaseRequest request = Json.read(Objects.requireNonNull(input.readLine()).getBytes(UTF_8), CaseRequest.class);
+        Thread.ofPlatform().daemon().start(() -> haltAfter(System.in));
+        offerToTheOomKiller();
+        List<Path> folders = Arrays.stream(args).map(Path::of).toList();
+        int exitCode = 0;
+        try {
+            answer(Incident.of(new Archive(folders.getFirst()), folders.subList(1, folders.size()), request));
+        } catch (BadInputException refusal) {
+            System.out.writeBytes(String.valueOf(refusal.getMessage()).getBytes(UTF_8));
+            exitCode = Main.BAD_INPUT;
+        }
+        System.out.flush();
+        System.exit(exitCode);
+    }
+
+    private static void answer(Incident incident) throws IOException {
+        List<Result> results = incident.results();
+        Incident.Findings findings = incident.findings(results);
+        ObjectNode paths = Json.read(findings.geoJson(), ObjectNode.class);
+        paths.put("report", IncidentReport.of(incident, results, findings, _ -> ""));
+        Query query = incident.query();
+        System.out.writeBytes(Json.write(Objects.requireNonNullElse(query.names().rider(), Long.toString(query.rider()))));
+        System.out.write('\n');
+        System.out.writeBytes(Json.write(paths));
+    }
+
+    private static void haltAfter(InputStream input) {
+        try {
+            input.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // The archive has gone either way.
+        }
+        Runtime.getRuntime().halt(Main.FAILED);
+    }
+
+    private static void offerToTheOomKiller() {
+        try {
+            Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
+        } catch (IOException _) {
+            // Only Linux has it.
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.tailwatch.cli;
+
+import io.tailwatch.client.Sighting;
+import io.tailwatch.model.Names;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
+import io.tailwatch.tools.archive.Hole;
+import io.tailwatch.tools.archive.Incident;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** What an incident's results show, and why they might miss a follower, in words. */
+final class IncidentReport {
+    private static final int MOST_HOLES = 20;
+
+    private IncidentReport() {}
+
+    /** @param table sets out the vehicles that were listed */
+    static String of(
+            Incident incident,
+            List<Result> results,
+            Incident.Findings findings,
+            Function<List<Sighting>, String> table) {
+        return exclusions(incident.query())
+                + summary(results, findings.sightings(), table)
+                + "The thinnest tick that these results depend on had %d positions.%n".formatted(findings.fewest())
+                + warning(findings.holes())
+                + incident.gaps().stream()
+                        .map(gap -> "The archive lacks all or part of " + gap
+                                + ". Results that need them are incomplete, and may miss a follower.\n")
+                        .collect(Collectors.joining());
+    }
+
+    private static String exclusions(Query query) {
+        return query.exclude().isEmpty()
+                ? ""
+                : query.exclude().stream()
+                        .map(number -> EvidenceTable.shown(
+                                number,
+                                query.names().exclude().stream()
+                                        .filter(name -> Names.number(name) == number)
+                                        .findFirst()
+                                        .orElse(null)))
+                        .collect(Collectors.joining(", ", "Left out of the results: ", ".\n"));
+    }
+
+    private static String summary(List<Result> results, List<Sighting> sightings, Function<List<Sighting>, String> table) {
+        long unseen = results.stream()
+                .filter(result -> result.status() == Status.NO_PATH)
+                .count();
+        if (unseen == results.size()) {
+            return "The rider has no position in these ticks. Check the id and the time: this is no all-clear.\n";
+        }
+        long incomplete = results.stream()
+                .filter(result -> result.status() == Status.INCOMPLETE)
+                .count();
+        String leftOut = incomplete == 0
+                ? ""
+                : "%d of the %d results are incomplete. Their vehicles are in the files, and not counted here.%n"
+                        .formatted(incomplete, results.size());
+        String listed = sightings.isEmpty()
+                ? "No vehicle was listed%s, which is no proof of safety.\n"
+                        .formatted(incomplete == 0 ? "" : " in an exact result")
+                : table.apply(sightings)
+                        + "Strangers who share the rider's route stay listed too.\n";
+        return unseen == 0
+                ? leftOut + listed
+                : leftOut + listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());
+    }
+
+    private static String warning(List<Hole> holes) {
+        if (holes.isEmpty()) {
+            return "";
+        }
+        String longest = holes.stream()
+                .sorted(Comparator.comparingLong(hole -> hole.firstTick() - hole.lastTick()))
+                .limit(MOST_HOLES)
+                .sorted(Comparator.comparingLong(Hole::firstTick))
+                .map(hole -> "  " + hole + "\n")
+                .collect(Collectors.joining());
+        return "These ticks had under half of the usual positions, so results of them and of the windows after may miss a follower:\n"
+                + longest
+                + (holes.size() > MOST_HOLES
+                        ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES)
+                        : "");
+    }
+}

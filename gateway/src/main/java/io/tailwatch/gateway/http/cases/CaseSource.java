@@ -1,0 +1,13 @@
+package io.tailwatch.gateway.http.cases;
+
+import io.tailwatch.model.CaseRequest;
+import java.io.IOException;
+
+/** Works out the cases of an archive. */
+public interface CaseSource {
+    /** @param rider a name or a number */
+    record Case(String rider, byte[] geoJson) {}
+
+    /** Blocks. When it is interrupted, the work stops too. */
+    Case open(CaseRequest request) throws IOException, InterruptedException;
+}

@@ -1,0 +1,79 @@
+package io.tailwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.gateway.http.cases.CaseSource;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.CaseRequest;
+import io.tailwatch.model.Schedule;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+
+@EnabledIfSystemProperty(named = "browser", matches = "true")
+class ArchiveBrowserTest extends MapInBrowser {
+    private static final String FROM = "2026-09-21T20:15:00.000Z";
+    private static final String UNTIL = "2026-09-21T20:25:30.000Z";
+
+    private final List<CaseRequest> asked = new CopyOnWriteArrayList<>();
+
+    private CaseSource.Case answer(CaseRequest request) {
+        asked.add(request);
+        if ("<i>lost</i>".equals(request.query())) {
+            throw new BadInputException("the archive has no query " + request.query());
+        }
+        String paths = MapIncidentBrowserTest.PATHS.replace("\"window\"", "\"report\":\"<b>Thin</b> ticks\",\"window\"");
+        return new CaseSource.Case("5", paths.getBytes(UTF_8));
+    }
+
+    @Test
+    void anAgentSignsInAndOpensARideByItsNameAndLocalTimes(@TempDir Path folder) {
+        api = new TestGateway(Schedule.MANUAL);
+        try (var archive = new TestArchive(folder, this::answer)) {
+            browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Europe/Berlin"));
+            browser.get(archive.uri("/").toString());
+            awaitSignIn();
+            assertThat(text("case")).isEmpty();
+            type("token", archive.watcher.secret());
+            awaitRoads();
+            awaitText("#case-note", "Times are in Europe/Berlin");
+            browser.executeScript("document.getElementById('case-from').value = '2026-09-21T22:15';"
+                    + "document.getElementById('case-until').value = '2026-09-21T22:25:30'");
+
+            type("case-id", "trip/7 & ü");
+            awaitText("#case-problem", "the right 'vehicles'");
+            type("token", archive.agent.secret());
+            type("case-id", "trip/7 & ü");
+
+            awaitText("#incident-matches", "1 " + FOLLOWER + " 1 2");
+            awaitPaths(3);
+            assertThat(asked)
+                    .containsExactly(new CaseRequest("trip/7 & ü", null, null, null, List.of(), FROM, UNTIL, null, false));
+            assertThat(text("incident-report")).isEqualTo("<b>Thin</b> ticks");
+            assertThat(text("case-save")).isEqualTo("Save as a file");
+            browser.findElements(By.cssSelector("#incident-longest button")).getLast().click();
+            awaitText("#incident-time", "Tick 11");
+            screenshot("archive");
+
+            type("case-id", "<i>lost</i>");
+            awaitText("#case-problem", "has no query <i>lost</i>");
+            awaitPaths(0);
+            assertThat(text("incident") + text("case-save")).isEmpty();
+
+            browser.findElement(By.cssSelector("#case-kind [value=rider]")).click();
+            browser.findElement(By.id("case-exclude")).sendKeys("car, 1\n9\n");
+            browser.findElement(By.id("case-trail")).click();
+            browser.findElement(By.id("case-partial")).click();
+            type("case-id", "phone-1");
+            awaitPaths(3);
+            assertThat(asked.getLast())
+                    .isEqualTo(new CaseRequest(null, "phone-1", null, "trail", List.of("car, 1", "9"), FROM, UNTIL, null, true));
+        }
+    }
+}
