@@ -601,7 +601,16 @@ paths:
                 type: object
                 required: [side, lines]
                 additionalProperties: false
-                properties: {side: {type: integer}, lines: {type: array, items: {type: integer}}}
+                properties:
+                  side: {type: integer}
+                  lines: {type: array, items: {type: integer}}
+                  streets:
+                    description: Names to write on the tile, at x and y in shares of its side. Absent if there are none.
+                    type: array
+                    items:
+                      type: object
+                      required: [name, x, y, bearing]
+                      properties: {name: {type: string}, x: {type: number}, y: {type: number}, bearing: {type: integer}}
         default: {$ref: '#/components/responses/Error'}
   /v1/map/regions:
     get:

@@ -6,6 +6,8 @@ import { setting } from './memory.js';
 import { pause } from './servers.js';
 
 const MAX_ZOOM = 19;
+/** Clear of the rider's wide path. */
+const NAME_ASIDE_PX = 5;
 const RELOAD_PATIENCE_MS = 1000;
 
 const RoadLayer = L.GridLayer.extend({
@@ -21,7 +23,7 @@ const RoadLayer = L.GridLayer.extend({
   },
 });
 
-function draw(canvas, { side, lines }, zoom) {
+function draw(canvas, { side, lines, streets = [] }, zoom) {
   const pen = canvas.getContext('2d');
   const scale = canvas.width / side;
   pen.strokeStyle = zoom < 15 ? '#44587a' : '#27354b';
@@ -33,6 +35,27 @@ function draw(canvas, { side, lines }, zoom) {
     pen.lineTo(lines[i + 2] * scale, lines[i + 3] * scale);
   }
   pen.stroke();
+  streets.forEach((street) => write(pen, street));
+}
+
+/** Along its street, and never upside down. */
+function write(pen, { name, x, y, bearing }) {
+  const { width } = pen.canvas;
+  pen.save();
+  pen.translate(x * width, y * width);
+  pen.rotate((((bearing % 180) - 90) * Math.PI) / 180);
+  Object.assign(pen, {
+    font: `${11 * devicePixelRatio}px system-ui, sans-serif`,
+    textAlign: 'center',
+    textBaseline: 'bottom',
+    lineJoin: 'round',
+    lineWidth: 3 * devicePixelRatio,
+    strokeStyle: '#0b111b',
+    fillStyle: '#93a3bb',
+  });
+  pen.strokeText(name, 0, -NAME_ASIDE_PX * devicePixelRatio, width);
+  pen.fillText(name, 0, -NAME_ASIDE_PX * devicePixelRatio, width);
+  pen.restore();
 }
 
 /** A reload waits for no server, since it may have an alarm to bring back. */

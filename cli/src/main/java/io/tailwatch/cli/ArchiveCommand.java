@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import picocli.CommandLine.ArgGroup;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.archive.Archive;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,16 +53,15 @@ final class ArchiveCommand implements Callable<Integer> {
         }
         Archive archive = new Archive(out);
         Archiver archiver = new Archiver(
-                        connect.eachClusterAndSecret(Right.EXPORT).stream()
-                                .<Archiver.Source>map(
-                                        source -> () -> source.read().withGiveUpAfter(GIVE_UP_AFTER))
-                                .toList(),
-archive,
-                        keepHours == null
-                                ? null
-                                : Duration.ofMillis(Math.round(
-                                        keepHours * Duration.ofHours(1).toMillis())),
-                        System.out::println);
+                connect.eachClusterAndSecret(Right.EXPORT).stream()
+                        .<Archiver.Source>map(source -> () -> source.read().withGiveUpAfter(GIVE_UP_AFTER))
+                        .toList(),
+                archive,
+                keepHours == null
+                        ? null
+                        : Duration.ofMillis(
+                                Math.round(keepHours * Duration.ofHours(1).toMillis())),
+                System.out::println);
         if (serve == null) {
             archiver.run();
         } else {

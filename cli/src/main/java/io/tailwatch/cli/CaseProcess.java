@@ -66,7 +66,8 @@ final class CaseProcess implements CaseSource {
     public Case open(CaseRequest request) throws IOException, InterruptedException {
         long ticks = AskedTicks.of(archive, request).count();
         if (ticks > MOST_TICKS) {
-            throw new BadInputException("a case has at most %d ticks, not %d; ask for a shorter time".formatted(MOST_TICKS, ticks));
+            throw new BadInputException(
+                    "a case has at most %d ticks, not %d; ask for a shorter time".formatted(MOST_TICKS, ticks));
         }
         Process process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -132,7 +133,8 @@ final class CaseProcess implements CaseSource {
         ObjectNode paths = Json.read(findings.geoJson(), ObjectNode.class);
         paths.put("report", IncidentReport.of(incident, results, findings, _ -> ""));
         Query query = incident.query();
-        System.out.writeBytes(Json.write(Objects.requireNonNullElse(query.names().rider(), Long.toString(query.rider()))));
+        System.out.writeBytes(
+                Json.write(Objects.requireNonNullElse(query.names().rider(), Long.toString(query.rider()))));
         System.out.write('\n');
         System.out.writeBytes(Json.write(paths));
     }

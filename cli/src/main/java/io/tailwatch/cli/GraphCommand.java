@@ -7,6 +7,7 @@ import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.StreetLabel;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.city.CountryGenerator;
 import io.tailwatch.roads.city.CountryRoads;
@@ -107,11 +108,15 @@ final class GraphCommand {
         var imported = OsmImport.read(file, around == null ? null : place(around));
         GraphFolder.finishWriting(out);
         EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);
+        Outputs.Filler writing = folder -> {
+            ids.write(folder);
+            StreetLabel.write(imported.streets(), folder);
+        };
         if (earlier != null && !Outputs.areSame(earlier, out)) {
             // Whatever graph is there passes none of its ids on.
-            Outputs.fill(out, force, ids::write);
+            Outputs.fill(out, force, writing);
         } else if (force || !ids.retiresMost()) {
-            ids.write(out);
+            writing.fill(out);
         } else {
             throw new BadInputException(
                     ("%s lacks most roads of the graph in %s, whose ids would be retired for good. If it is"

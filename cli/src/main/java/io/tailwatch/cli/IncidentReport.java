@@ -47,7 +47,8 @@ final class IncidentReport {
                         .collect(Collectors.joining(", ", "Left out of the results: ", ".\n"));
     }
 
-    private static String summary(List<Result> results, List<Sighting> sightings, Function<List<Sighting>, String> table) {
+    private static String summary(
+            List<Result> results, List<Sighting> sightings, Function<List<Sighting>, String> table) {
         long unseen = results.stream()
                 .filter(result -> result.status() == Status.NO_PATH)
                 .count();
@@ -64,8 +65,7 @@ final class IncidentReport {
         String listed = sightings.isEmpty()
                 ? "No vehicle was listed%s, which is no proof of safety.\n"
                         .formatted(incomplete == 0 ? "" : " in an exact result")
-                : table.apply(sightings)
-                        + "Strangers who share the rider's route stay listed too.\n";
+                : table.apply(sightings) + "Strangers who share the rider's route stay listed too.\n";
         return unseen == 0
                 ? leftOut + listed
                 : leftOut + listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());

@@ -67,6 +67,7 @@ final class ServeOptions {
                 tokens,
                 archive.path().resolve("audit"),
                 RoadIndexes.openGraph(graphs.getLast()),
+                graphs.getLast(),
                 new CaseProcess(archive, graphs),
                 meters(archiver, archive));
         DurableFiles.createFolder(archive.path());
@@ -88,16 +89,26 @@ final class ServeOptions {
 
     private static PrometheusMeterRegistry meters(Archiver archiver, Archive archive) {
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        FunctionCounter.builder("tailwatch.archive.positions", archiver, it -> it.progress().positions())
+        FunctionCounter.builder(
+                        "tailwatch.archive.positions",
+                        archiver,
+                        it -> it.progress().positions())
                 .description("Positions written")
                 .register(registry);
-        FunctionCounter.builder("tailwatch.archive.written.bytes", archiver, it -> it.progress().bytes())
+        FunctionCounter.builder(
+                        "tailwatch.archive.written.bytes",
+                        archiver,
+                        it -> it.progress().bytes())
                 .description("Bytes that those took")
                 .register(registry);
-        Gauge.builder("tailwatch.archive.silent.seconds", () -> archiver.progress().silentSeconds())
+        Gauge.builder(
+                        "tailwatch.archive.silent.seconds",
+                        () -> archiver.progress().silentSeconds())
                 .description("Since it last wrote a newer tick, or else since it started")
                 .register(registry);
-        Gauge.builder("tailwatch.archive.since.gap.seconds", () -> archiver.progress().sinceGapSeconds())
+        Gauge.builder(
+                        "tailwatch.archive.since.gap.seconds",
+                        () -> archiver.progress().sinceGapSeconds())
                 .description("Since it last reported ticks as missed for good")
                 .register(registry);
         Gauge.builder("tailwatch.archive.free.bytes", archive.path().toFile()::getUsableSpace)

@@ -54,7 +54,9 @@ class ServedArchiveTest {
     void givesARidesCaseByItsNameAndClockTimesOverTls() throws Exception {
         int first = Ports.freeRun(3, 0, 0);
         port = first + 2;
-        Run.succeeding(folder, "init --hosts 127.0.0.1:%d --out @/a --tick-ms %d --window 4 --shards 2".formatted(first, TICK_MS));
+        Run.succeeding(
+                folder,
+                "init --hosts 127.0.0.1:%d --out @/a --tick-ms %d --window 4 --shards 2".formatted(first, TICK_MS));
         var cluster = new ClusterFolder(folder.resolve("a"));
         Process archive = Run.prepare(
                         folder,
@@ -62,10 +64,12 @@ class ServedArchiveTest {
                                 + " --graph @/g --tokens @/agents.json --cert @/a/server-0.pem --key @/a/server-0.key")
                 .redirectOutput(folder.resolve("log").toFile())
                 .start();
-        try (Server _ = Server.start(new ServerOptions(cluster.configFile(), 0, folder.resolve("g"), folder.resolve("data"), 1, null));
+        try (Server _ = Server.start(new ServerOptions(
+                        cluster.configFile(), 0, folder.resolve("g"), folder.resolve("data"), 1, null));
                 var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
             awaitLine(archive, "Archiving from tick");
-            long tick = play(client, client.addQuery(Query.of("trip/7", RIDER, 2)).firstTick());
+            long tick =
+                    play(client, client.addQuery(Query.of("trip/7", RIDER, 2)).firstTick());
             awaitArchived(archive, tick);
             String time = Instant.ofEpochMilli(tick * TICK_MS + TICK_MS - 1)
                     .atOffset(ZoneOffset.ofHours(2))
@@ -83,11 +87,15 @@ class ServedArchiveTest {
                     folder,
                     "incident --archive @/archive --graph @/g --out @/case --rider %s --exclude own-car --from %s --until %2$s"
                             .formatted(RIDER, time));
-            assertThat(Json.MAPPER.readTree(folder.resolve("case/paths.geojson").toFile()).get("features"))
+            assertThat(Json.MAPPER
+                            .readTree(folder.resolve("case/paths.geojson").toFile())
+                            .get("features"))
                     .isEqualTo(rider.get("features"));
 
             assertThat(caseOf("query=other" + times).get("error").asText()).contains("has no query \"other\"");
-            assertThat(caseOf("rider=1&from=0&until=" + CaseProcess.MOST_TICKS).get("error").asText())
+            assertThat(caseOf("rider=1&from=0&until=" + CaseProcess.MOST_TICKS)
+                            .get("error")
+                            .asText())
                     .contains("at most 7200 ticks");
             assertThat(archive.children()).isEmpty();
 
@@ -110,9 +118,11 @@ class ServedArchiveTest {
     void servesBeyondLoopbackOnlyWithTlsAndNeverWithoutTokens() {
         String archive = "archive --cluster @/none --out @/archive --graph @/g --serve ";
 
-        assertThat(Run.of(folder, archive + "0.0.0.0:0 --tokens @/agents.json").err()).contains("needs a certificate");
+        assertThat(Run.of(folder, archive + "0.0.0.0:0 --tokens @/agents.json").err())
+                .contains("needs a certificate");
         assertThat(Run.of(folder, archive + "127.0.0.1:0").err()).contains("Missing required", "--tokens");
-        assertThat(Run.of(folder, archive + "127.0.0.1 --tokens @/agents.json").err()).contains("a host and port");
+        assertThat(Run.of(folder, archive + "127.0.0.1 --tokens @/agents.json").err())
+                .contains("a host and port");
     }
 
     /** Sends until a tick has taken all three, late enough for the archive to have the windows before it. */
@@ -139,7 +149,9 @@ class ServedArchiveTest {
 
     private void awaitArchived(Process archive, long tick) throws InterruptedException {
         String command = "incident --archive @/archive --graph @/g --out @/case --query trip/7 --from %d --until %1$d";
-        for (Run run = Run.of(folder, command.formatted(tick)); run.exitCode() != 0; run = Run.of(folder, command.formatted(tick))) {
+        for (Run run = Run.of(folder, command.formatted(tick));
+                run.exitCode() != 0;
+                run = Run.of(folder, command.formatted(tick))) {
             assertThat(archive.isAlive()).as(run.err()).isTrue();
             Thread.sleep(100);
         }
@@ -150,11 +162,18 @@ class ServedArchiveTest {
     }
 
     private String get(String target, Right right) throws IOException, InterruptedException {
-        String secret = Tokens.read(folder.resolve("agents.json")).secretWith(right).orElseThrow();
+        String secret =
+                Tokens.read(folder.resolve("agents.json")).secretWith(right).orElseThrow();
         Process curl = new ProcessBuilder(List.of(
-                        "curl", "--silent", "--show-error", "--noproxy", "127.0.0.1",
-                        "--cacert", folder.resolve("a/ca.pem").toString(),
-                        "--header", "Authorization: Bearer " + secret,
+                        "curl",
+                        "--silent",
+                        "--show-error",
+                        "--noproxy",
+                        "127.0.0.1",
+                        "--cacert",
+                        folder.resolve("a/ca.pem").toString(),
+                        "--header",
+                        "Authorization: Bearer " + secret,
                         "https://127.0.0.1:" + port + target))
                 .redirectErrorStream(true)
                 .start();

@@ -23,7 +23,7 @@ public record CaseRequest(
         @Nullable Integer history,
         boolean partial) {
 
-    /** @param prefix what stands before a field's name where the user wrote it, such as {@code --} */
+    /** A refusal puts the prefix, such as {@code --}, before each field's name. */
     public CaseRequest checked(String prefix) {
         if ((query == null) == (rider == null)) {
             throw new BadInputException("give either %1$squery or %1$srider".formatted(prefix));

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 public final class GraphFolder {
     private static final String NODES = "nodes.csv";
     static final String EDGES = "edges.csv";
-    private static final List<String> NOTES = List.of(GraphCheck.ACCEPTED, EdgeIds.ISSUED);
+    private static final List<String> NOTES = List.of(GraphCheck.ACCEPTED, EdgeIds.ISSUED, StreetLabel.FILE);
 
     private GraphFolder() {}
 
@@ -50,7 +50,7 @@ public final class GraphFolder {
                 .toList();
     }
 
-    /** Copies what its owner has insisted on, and the ids that have been issued. */
+    /** Copies what its owner has insisted on, the ids that have been issued, and the streets' names. */
     public static void copyNotes(Path folder, Path to) throws IOException {
         for (String name : NOTES) {
             if (Files.exists(folder.resolve(name))) {

@@ -192,7 +192,8 @@ public final class Server implements AutoCloseable {
                 secrets.keys(),
                 secrets.tokens(),
                 data.resolve("audit"),
-                graph)));
+                graph,
+                options.graph())));
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));

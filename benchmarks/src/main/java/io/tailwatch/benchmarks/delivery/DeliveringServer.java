@@ -89,7 +89,8 @@ final class DeliveringServer {
                 new KeyFiles(keys),
                 null,
                 folder.resolve("audit"),
-                ""));
+                "",
+                folder));
     }
 
     boolean seesAll() {

@@ -58,6 +58,7 @@ public final class ArchiveGateway implements AutoCloseable {
             Path tokensFile,
             Path auditFolder,
             RoadGraph graph,
+            Path graphFolder,
             CaseSource cases,
             PrometheusMeterRegistry registry) {}
 
@@ -135,7 +136,7 @@ public final class ArchiveGateway implements AutoCloseable {
     }
 
     private Router router(Parts parts) {
-        MapRoutes map = new MapRoutes(parts::graph);
+        MapRoutes map = new MapRoutes(parts::graph, parts.graphFolder());
         Router router = Router.router(eventLoop);
         router.get("/v1/case").handler(access.with(CaseRoute.RIGHTS, json(audit.ofRead(cases::get))));
         router.get("/v1/map/bounds").handler(access.with(List.of(Right.WATCH), json(_ -> map.bounds())));
@@ -143,7 +144,8 @@ public final class ArchiveGateway implements AutoCloseable {
         router.get("/metrics")
                 .handler(access.with(
                         List.of(),
-                        request -> OperatorRoutes.sendMetrics(request, parts.registry().scrape())));
+                        request -> OperatorRoutes.sendMetrics(
+                                request, parts.registry().scrape())));
         router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
         Pages.ofArchive().addTo(router, "");
         for (int status : List.of(400, 404, 405)) {

@@ -1,17 +1,19 @@
 package io.tailwatch.gateway.http;
 
-import io.tailwatch.roads.RoadGraph;
-import java.util.function.Supplier;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.map.Bounds;
 import io.tailwatch.gateway.map.RegionGrid;
 import io.tailwatch.gateway.map.RoadTiles;
+import io.tailwatch.gateway.map.StreetTiles;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.paths.Window;
-import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.RoadGraph;
 import io.vertx.ext.web.RoutingContext;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,15 +21,22 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the live map draws. All of it is worked out on one thread, so that viewers never take more than a core. */
 final class MapRoutes {
     private static final int MAX_WAITING = 256;
 
-    private record Atlas(Bounds bounds, RoadTiles tiles) {}
+    private record Atlas(Bounds bounds, RoadTiles tiles, StreetTiles streets) {}
+
+    private record Tile(
+            int side,
+            int[] lines,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StreetTiles.Label> streets) {}
 
     private final Supplier<RoadGraph> graph;
+    private final Path graphFolder;
 
     // With no core thread it needs no closing: its thread ends when idle.
     private final Executor drawer = new ThreadPoolExecutor(
@@ -46,7 +55,8 @@ final class MapRoutes {
 
     private volatile @Nullable RegionGrid grid;
 
-    MapRoutes(Supplier<RoadGraph> graph) {
+    MapRoutes(Supplier<RoadGraph> graph, Path graphFolder) {
+        this.graphFolder = graphFolder;
         this.graph = graph;
     }
 
@@ -58,7 +68,10 @@ final class MapRoutes {
         int zoom = (int) Numbers.whole("z", request.pathParam("z"), 0, RoadTiles.MAX_ZOOM);
         int column = (int) Numbers.whole("x", request.pathParam("x"), 0, (1L << zoom) - 1);
         int row = (int) Numbers.whole("y", request.pathParam("y"), 0, (1L << zoom) - 1);
-        return draw(atlas -> atlas.tiles().tile(zoom, column, row));
+        return draw(atlas -> {
+            RoadTiles.Tile roads = atlas.tiles().tile(zoom, column, row);
+            return new Tile(roads.side(), roads.lines(), atlas.streets().tile(zoom, column, row));
+        });
     }
 
     CompletableFuture<byte[]> regions(GatewayParts parts) {
@@ -79,7 +92,7 @@ final class MapRoutes {
     private Atlas atlas() {
         Atlas known = atlas;
         if (known == null) {
-            known = new Atlas(Bounds.of(graph.get()), new RoadTiles(graph.get()));
+            known = new Atlas(Bounds.of(graph.get()), new RoadTiles(graph.get()), new StreetTiles(graphFolder));
             atlas = known;
         }
         return known;

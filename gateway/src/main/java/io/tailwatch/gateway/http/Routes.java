@@ -75,7 +75,7 @@ final class Routes {
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads, positions::canSnap);
         switches = new SwitchRoutes(parts, bodies);
-        map = new MapRoutes(() -> parts.roads().graph());
+        map = new MapRoutes(() -> parts.roads().graph(), parts.graphFolder());
         Gauge.builder("tailwatch.request.bytes", memory, RequestMemory::bytes)
                 .description("Bytes of requests being read or answered, and of replies not read yet")
                 .register(parts.registry());

@@ -7,6 +7,8 @@ import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.StreetLabel;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +30,14 @@ class ArchiveBrowserTest extends MapInBrowser {
         if ("<i>lost</i>".equals(request.query())) {
             throw new BadInputException("the archive has no query " + request.query());
         }
-        String paths = MapIncidentBrowserTest.PATHS.replace("\"window\"", "\"report\":\"<b>Thin</b> ticks\",\"window\"");
+        String paths =
+                MapIncidentBrowserTest.PATHS.replace("\"window\"", "\"report\":\"<b>Thin</b> ticks\",\"window\"");
         return new CaseSource.Case("5", paths.getBytes(UTF_8));
     }
 
     @Test
-    void anAgentSignsInAndOpensARideByItsNameAndLocalTimes(@TempDir Path folder) {
+    void anAgentSignsInAndOpensARideByItsNameAndLocalTimes(@TempDir Path folder) throws IOException {
+        StreetLabel.write(List.of(new StreetLabel("Rue <du> \"Pont\", é", 10.0005, 20, 0)), folder);
         api = new TestGateway(Schedule.MANUAL);
         try (var archive = new TestArchive(folder, this::answer)) {
             browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Europe/Berlin"));
@@ -54,11 +58,19 @@ class ArchiveBrowserTest extends MapInBrowser {
             awaitText("#incident-matches", "1 " + FOLLOWER + " 1 2");
             awaitPaths(3);
             assertThat(asked)
-                    .containsExactly(new CaseRequest("trip/7 & ü", null, null, null, List.of(), FROM, UNTIL, null, false));
+                    .containsExactly(
+                            new CaseRequest("trip/7 & ü", null, null, null, List.of(), FROM, UNTIL, null, false));
             assertThat(text("incident-report")).isEqualTo("<b>Thin</b> ticks");
             assertThat(text("case-save")).isEqualTo("Save as a file");
-            browser.findElements(By.cssSelector("#incident-longest button")).getLast().click();
+            browser.findElements(By.cssSelector("#incident-longest button"))
+                    .getLast()
+                    .click();
             awaitText("#incident-time", "Tick 11");
+            TestGateway.await(
+                    "a street's name is drawn", () -> (Boolean)
+                            browser.executeScript("return [...document.querySelectorAll('#map canvas')].some(c =>"
+                                    + " c.getContext('2d').getImageData(0, 0, c.width, c.height).data"
+                                    + ".some((v, i, all) => i % 4 === 0 && v > 100 && all[i + 3] === 255))"));
             screenshot("archive");
 
             type("case-id", "<i>lost</i>");
@@ -73,7 +85,8 @@ class ArchiveBrowserTest extends MapInBrowser {
             type("case-id", "phone-1");
             awaitPaths(3);
             assertThat(asked.getLast())
-                    .isEqualTo(new CaseRequest(null, "phone-1", null, "trail", List.of("car, 1", "9"), FROM, UNTIL, null, true));
+                    .isEqualTo(new CaseRequest(
+                            null, "phone-1", null, "trail", List.of("car, 1", "9"), FROM, UNTIL, null, true));
         }
     }
 }

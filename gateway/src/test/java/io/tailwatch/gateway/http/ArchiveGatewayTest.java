@@ -93,8 +93,10 @@ class ArchiveGatewayTest {
     @Test
     void aCaseNeedsATokenWithBothRights() {
         assertThat(status(RIDE, null)).isEqualTo(401);
-        assertThat(status(RIDE, Tokens.Token.generate("stranger", CaseRoute.RIGHTS))).isEqualTo(401);
-        assertThat(status(RIDE + "&access_token=" + archive.agent.secret(), null)).isEqualTo(401);
+        assertThat(status(RIDE, Tokens.Token.generate("stranger", CaseRoute.RIGHTS)))
+                .isEqualTo(401);
+        assertThat(status(RIDE + "&access_token=" + archive.agent.secret(), null))
+                .isEqualTo(401);
         assertThat(status(RIDE, archive.metrics)).isEqualTo(403);
         assertThat(get(RIDE, archive.watcher).join().body()).contains("'vehicles'");
 
@@ -165,7 +167,10 @@ class ArchiveGatewayTest {
         await(
                 "the others wait",
                 () -> working.get() == 1
-                        && archive.registry.get("tailwatch.archive.cases.waiting").gauge().value()
+                        && archive.registry
+                                        .get("tailwatch.archive.cases.waiting")
+                                        .gauge()
+                                        .value()
                                 == CaseRoute.MOST_WAITING);
 
         assertThat(status(RIDE, archive.agent)).isEqualTo(429);
@@ -196,7 +201,9 @@ class ArchiveGatewayTest {
         assertThat(get(RIDE + "&rider=5", archive.agent).join().body()).contains("either query or rider");
         assertThat(get(RIDE + "&exclude=5", archive.agent).join().body()).contains("its own exclusions");
         assertThat(get("/v1/case?rider=5&from=1", archive.agent).join().body()).contains("until is missing");
-        assertThat(get("/v1/case?rider=5&from=1&until=2" + "&exclude=6".repeat(17), archive.agent).join().body())
+        assertThat(get("/v1/case?rider=5&from=1&until=2" + "&exclude=6".repeat(17), archive.agent)
+                        .join()
+                        .body())
                 .contains("at most 16");
         assertThat(begun).isEmpty();
     }

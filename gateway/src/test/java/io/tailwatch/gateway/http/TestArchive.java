@@ -32,6 +32,7 @@ final class TestArchive implements AutoCloseable {
                 tokensFile,
                 auditFolder,
                 TestGateway.TWO_ROADS.graph(),
+                folder,
                 cases,
                 registry));
     }

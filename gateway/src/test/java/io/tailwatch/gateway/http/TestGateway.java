@@ -134,7 +134,8 @@ public final class TestGateway implements AutoCloseable {
                             }
                         },
                 scratch.resolve("audit"),
-                "fingerprint");
+                "fingerprint",
+                scratch);
     }
 
     public URI uri(String target) {

@@ -7,6 +7,7 @@ import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.StreetLabel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  * @param islands connected parts other than the largest
  */
 public record OsmImport(
-        RoadGraph graph, int otherWays, int cutSegments, int islands, int islandNodes, int islandEdges) {
+        RoadGraph graph,
+        int otherWays,
+        int cutSegments,
+        int islands,
+        int islandNodes,
+        int islandEdges,
+        List<StreetLabel> streets) {
     private static final int MISSING = -1;
 
     /** Editors cannot always put a node on longitude 180 itself. */
@@ -82,7 +89,8 @@ public record OsmImport(
                 cutSegments,
                 parts.count() - 1,
                 all.nodeCount() - kept.nodeCount(),
-                all.edgeCount() - kept.edgeCount());
+                all.edgeCount() - kept.edgeCount(),
+                ways.named.labelsOn(kept));
     }
 
     private static void pass(Path file, OsmVisitor visitor) {
@@ -116,6 +124,7 @@ public record OsmImport(
     private static final class Ways implements OsmVisitor {
         final List<Way> roads = new ArrayList<>();
         final LongSet barriers = new LongOpenHashSet();
+        final NamedWays named = new NamedWays();
         int others;
 
         @Override
@@ -129,6 +138,7 @@ public record OsmImport(
         public void way(Map<String, String> tags, long[] nodeIds) {
             if (CarRoads.includes(tags)) {
                 roads.add(new Way(nodeIds, CarRoads.oneWay(tags), CarRoads.rank(tags)));
+                named.add(tags, nodeIds);
             } else if (tags.containsKey("highway")) {
                 others++;
             }

@@ -61,7 +61,7 @@ class OsmImportTest {
                         "1 43.001 7.0", "2 43.002 7.0", "3 43.003 7.0", "4 43.004 7.0", "9 43.009 7.0");
         assertThat(IntStream.range(0, graph.edgeCount()).map(graph::lengthDm))
                 .containsExactlyInAnyOrder(1112, 1112, 1112, 5560);
-        assertThat(result).isEqualTo(new OsmImport(graph, 3, 1, 1, 2, 1));
+        assertThat(result).isEqualTo(new OsmImport(graph, 3, 1, 1, 2, 1, List.of()));
         assertThat(result.leftOut()).contains("3 ways that cars do not use");
     }
 

@@ -47,7 +47,8 @@ public record AskedTicks(long from, long until) {
         Set<Long> lengths = new HashSet<>();
         for (Map.Entry<Integer, ArchiveFolder> history : archive.folders().entrySet()) {
             ArchiveOrigin origin = history.getValue().origin();
-            if (origin.wallClock() && (request.history() == null || history.getKey().equals(request.history()))) {
+            if (origin.wallClock()
+                    && (request.history() == null || history.getKey().equals(request.history()))) {
                 lengths.add(origin.tickMs());
             }
         }

@@ -1,8 +1,8 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.model.CaseRequest;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
@@ -92,7 +92,13 @@ public final class Incident {
         String id = request.query();
         return id == null
                 ? new Incident(
-                        archive, history, graphFolders, request.supposed(), ticks.from(), ticks.until(), request.partial())
+                        archive,
+                        history,
+                        graphFolders,
+                        request.supposed(),
+                        ticks.from(),
+                        ticks.until(),
+                        request.partial())
                 : new Incident(archive, history, graphFolders, id, ticks.from(), ticks.until(), request.partial());
     }
 

@@ -1,10 +1,10 @@
 package io.tailwatch.tools.archive;
 
-import java.util.OptionalLong;
 import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 

@@ -31,7 +31,8 @@ public final class CaseRoute implements AutoCloseable {
     private static final Duration LONGEST = Duration.ofMinutes(9);
 
     private static final String EXCLUDE = "exclude";
-    private static final Set<String> SINGLE = Set.of("query", "rider", "k", "measure", "from", "until", "history", "partial");
+    private static final Set<String> SINGLE =
+            Set.of("query", "rider", "k", "measure", "from", "until", "history", "partial");
 
     private final CaseSource source;
     private final PlainAccess access;
@@ -102,7 +103,8 @@ public final class CaseRoute implements AutoCloseable {
 
     private static CaseRequest parse(RoutingContext request) {
         for (String name : request.queryParams().names()) {
-            if (!name.equals(EXCLUDE) && (!SINGLE.contains(name) || request.queryParam(name).size() > 1)) {
+            if (!name.equals(EXCLUDE)
+                    && (!SINGLE.contains(name) || request.queryParam(name).size() > 1)) {
                 throw new BadInputException("the parameter " + Numbers.quote(name) + " is unknown, or given twice");
             }
         }

@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /** Works out the cases of an archive. */
 public interface CaseSource {
-    /** @param rider a name or a number */
+    /** The rider is a name or a number. */
     record Case(String rider, byte[] geoJson) {}
 
     /** Blocks. When it is interrupted, the work stops too. */

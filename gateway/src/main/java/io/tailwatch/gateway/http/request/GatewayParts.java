@@ -45,7 +45,8 @@ public record GatewayParts(
         @Nullable KeyFiles keys,
         @Nullable TokenSource tokens,
         Path auditFolder,
-        String graph) {
+        String graph,
+        Path graphFolder) {
     /** The host of {@code self} is where it listens. */
     public String calledHost() {
         return liveness.members().stream()

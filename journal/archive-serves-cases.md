@@ -1,0 +1,41 @@
+# How does an agent get a ride's evidence without a shell?
+
+**Problem.** In a trial as a ride-hailing firm, `incident` needed a shell on the archive's machine, which opens every vehicle's history and leaves no audit line. It refused ISO times, and with `--rider` the rider's own driver came second, in 372 of 480 seconds. The archive had no port, so only a log line told that evidence had stopped. The map had no street names.
+
+The options below were weighed by reading the code. Only the chosen ones were built.
+
+## Where a case is worked out
+
+| Option | Why not |
+| --- | --- |
+| A route on the cluster's servers | They have four minutes of positions, and their cores have deadlines |
+| A thread of the archive | With 2M vehicles a case takes 4 GB, and sizes its work to the whole heap. The launcher exits on running out of memory, so one agent's question could end the archive, which loses ticks for good after 200. |
+| A second command over the same folder | Safe, but a second service to run, and its metrics would not be the writer's |
+| **A child process for each case** | Chosen. It costs a JVM's start. |
+
+The child runs under `nice -n 19`, with half of the machine's memory at most, and asks the kernel to kill it first. It is killed when its client leaves or nine minutes pass, and ends by itself when its input closes, so a killed archive leaves none behind. The request goes by that input: arguments show in `ps`, and lose their letters in an ASCII locale.
+The writer's heap holds the map's tiles and the answer, which is refused at 64 MB. The gateway takes 256 connections, so that a flood cannot use up the writer's descriptors. The two still share the disk, and nothing ranks their reads and writes.
+
+## Who may ask
+
+- A case has results and paths, so it needs `watch` and `vehicles`. `export` would have been the exact fit for history, but would let an agent's token read the whole fleet from the cluster.
+- The tokens are in a file of the archive's own. The cluster's file would put its admin secret on another machine, and would give every user of the live map days of history without anybody deciding so.
+- There is no mode without tokens, not even on loopback as a server has: any local user could then read a folder that is private to the archive's.
+- The token is checked again when the case is ready, since that can be minutes later. The audit line is written before the answer, and names the rider even if the agent gave only the ride.
+
+The audit log, token file, connection limit, TLS options, road tiles and page are the gateway's own. Only the check of a bearer token is new, since the servers' also knows phones' tokens and the majority's time. The page is the live map's `index.html`, with another script at `/app.js`.
+
+## Alerts
+
+The archive reports the seconds since it last wrote a newer tick. One stuck shard does not show there, but the archive exits after 100 ticks of that, and `up` does. Missed ticks are an age and not a counter: they are mostly found just after a start, before the first scrape, and `increase` never sees such a step.
+
+`TailwatchPositionsRefused` fired at 0.1%, while [phones](fixes-as-they-come.md) have 3% conflicts, or 17% when their uploads overlap, and the trial had 2.7% late after tunnels. A higher limit for all would hide two devices with one id in a strict fleet. So the allowance is 25% conflicts and 5% late, of only the positions that came with `max_age_ms`.
+
+## Street names
+
+A column in `edges.csv` would change the fingerprint whenever a street is renamed, and so need a move to a new cluster. `streets.csv` has label points, about 200 m apart, and names no edge. A tile gives the first label in each of its quarters and of the quarters around it, so neighbours agree without a layout pass. Labels of adjacent quarters can overlap.
+
+## Not done
+
+- A case on a large fleet was not timed, nor the writer's lag during one. At the documented 45 s for the first 20 ticks of 2M vehicles, a long ride may pass the nine minutes, and then needs `incident`.
+- The certificate is not reread, and `token add` does not know the archive's file.
