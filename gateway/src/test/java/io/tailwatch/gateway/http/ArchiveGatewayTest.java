@@ -12,6 +12,7 @@ import io.tailwatch.model.Names;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -181,7 +182,8 @@ class ArchiveGatewayTest {
 
     @Test
     void aCaseStopsWhenItsClientLeaves() throws IOException {
-        try (Socket client = new Socket("127.0.0.1", archive.uri("/").getPort())) {
+        int port = archive.uri("/").getPort();
+        try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port)) {
             client.getOutputStream()
                     .write("GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n"
                             .formatted(RIDE, archive.agent.secret())
