@@ -35,7 +35,13 @@ The archive reports the seconds since it last wrote a newer tick. One stuck shar
 
 A column in `edges.csv` would change the fingerprint whenever a street is renamed, and so need a move to a new cluster. `streets.csv` has label points, about 200 m apart, and names no edge. A tile gives the first label in each of its quarters and of the quarters around it, so neighbours agree without a layout pass. Labels of adjacent quarters can overlap.
 
+## One run
+
+On Monaco's map, with one server, a window of 10 and 303 named vehicles, Chromium showed a ride of 28 ticks 1.7 s after the agent asked. The planted follower was first, and listed in all 28. The import wrote 1,754 labels.
+With a case's process frozen for 4 s, the archive's newest tick was 0.5 s old, and that process was gone 7 s after its client left. A case whose process was killed got 503.
+
 ## Not done
 
 - A case on a large fleet was not timed, nor the writer's lag during one. At the documented 45 s for the first 20 ticks of 2M vehicles, a long ride may pass the nine minutes, and then needs `incident`.
+- The warnings on the page give ticks, and not clock times.
 - The certificate is not reread, and `token add` does not know the archive's file.
