@@ -75,7 +75,7 @@ Two more runs then lost five and four.
 ## Healthy servers that drained
 
 On shared machines, servers gave up work as slow 10 to 31 times a run, some before any load came. One machine did not show that. None drained without cause in a [bad hour](runs/bad-hours.md), nor when all five kept stalling
-for up to 330 ms, idle or loaded. Reading the rules found two ways, and `SlownessTest` has both. Whether they explain those runs is not known.
+for up to 330 ms, idle or loaded. Reading the rules found two ways, and `SlownessTest` has both. They are not what drained most: see the end of this entry.
 
 | A healthy server drained when | Now |
 | --- | --- |
@@ -87,3 +87,13 @@ The first build took a round trip across a suspend, which is negative, for the d
 A changed seed showed a third way. When all links became slow together, one server's first slow round trip had been slow only one way, so it did not wait long enough for the others' news. It now waits twice that round trip: 0 of 40 seeds drain, against 1.
 
 Comparing a server only with its own zone was the other way to allow for distance, but a zone may have one server.
+
+### On ten separate machines
+
+Three runs on slow shared hosts, before any of these changes, had 28 announcements of a drain. Nineteen were `slow_region`, some of them before any load came, when only stolen time can cause that.
+The log does not name the rule that fired, so this is inferred. Stolen time is a share of all of a machine's time, so on equal hosts the busier server loses more: one that is warming up, or one of a smaller team.
+
+Stolen time now counts only once a search of that server has lately ended a quarter of a tick after its close. That should end the drains with no load, and was not run on real machines.
+
+**What is left.** Under load the rule still compares servers of all teams, and two seconds are still enough. In the day's measured ticks two regions drained. The ten ticks after them lost 0.50 and 0.80 of a tick,
+and the ten before 0.07 and 0.14. Whether the drain or the slow host cost that is not known. Next, compare stolen time with the time that was wanted, and only within a team.

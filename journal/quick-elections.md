@@ -52,3 +52,6 @@ From the verdict to a leader took 30 to 55 ms, and once 220, beside an election 
 These runs had only the rule for seals. The other two were not measured alone.
 
 A lead still goes back to its usual server after 5 s. A prototype suggested ending that, but a handover comes between ticks, and none was seen to cost a result.
+
+**On full servers.** The day on ten slow, separate machines lost 8.0 ticks' worth in 240 ticks. Eight ticks had an election, and lost 0.68, against 0.32 in the ticks just before them and 0.29 just after.
+So elections are at most a twelfth of that loss. It is not known whether waiting out those stalls would have cost less.

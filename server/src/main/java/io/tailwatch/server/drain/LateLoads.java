@@ -23,6 +23,7 @@ final class LateLoads {
     private int late;
 
     private int easy;
+    private int busy;
 
     LateLoads(TraceNews news) {
         this.news = news;
@@ -47,11 +48,18 @@ final class LateLoads {
                 && end(Step.LOAD, news.own(tick))
                         >= Math.max(schedule.tickMillis() / 2, LATER_BY * median(Step.LOAD, regions));
         late = shifted(late, isLate);
+        Map<Step, Long> own = news.own(tick);
+        busy = shifted(busy, own.containsKey(Step.START) && end(Step.SEARCH, own) >= schedule.tickMillis() / 4);
         easy = shifted(easy, median(Step.SEARCH, regions) <= schedule.searchMillis() * 3 / 4);
     }
 
     boolean areFrequent() {
         return Integer.bitCount(late) >= LATE_TICKS;
+    }
+
+    /** Whether its searches have all ended so early that a slow host does no harm. */
+    boolean hasTimeToSpare() {
+        return busy == 0;
     }
 
     boolean othersHaveTime() {

@@ -52,6 +52,15 @@ class LateServerTest {
     }
 
     @Test
+    void itKeepsEverythingWhileItHasTimeToSpareAllTheSame() {
+        stolenPercent = server -> server == 4 ? 50 : 5;
+        loadedAt = _ -> 30;
+        searchMillis = 30;
+
+        assertThat(givenUp()).isEmpty();
+    }
+
+    @Test
     void itKeepsItsRegionWhileTheOthersHaveNoTimeForIt() {
         stolenPercent = server -> server == 4 ? 50 : 5;
         searchMillis = 550;
