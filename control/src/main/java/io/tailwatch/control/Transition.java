@@ -144,7 +144,7 @@ final class Transition {
                 draft.clusterState.with(draft.clusterState.generations().changing(shard, step));
     }
 
-    /** A layout and another cluster are never both about to take over. */
+    /** No layout begins or cuts over during a switch. A switch that is named after a cut lies beyond it. */
     private Generations resharding(Command.OfResharding step) {
         Generations now = draft.clusterState.generations();
         long fixed = draft.fixedThrough();

@@ -38,6 +38,7 @@ class ReshardingTest {
                 false,
                 random.nextInt(8, 25),
                 servers >= 6 && random.nextBoolean() ? 3 : 0,
+                servers >= 5 && random.nextInt(3) == 0 ? 5 : 3,
                 (crew, injector) -> {
                     var reshardings = new Reshardings(crew, injector);
                     for (int left = twice ? 2 : 1; left > 0; left--) {
