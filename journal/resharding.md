@@ -29,11 +29,38 @@ Within that:
 
 ## What it costs
 
-REAL
+A quarter city (500,000 vehicles, 12,500 queries, everyday) grew from five servers of one core to eight, with W = 60, on a machine that was busy with other work. One run each, with
+`benchmarks/pinned.py --servers 5 --cores 1 --grow 3 --gap 300`. CPU is the median of the first five servers together, a tick.
+
+| | Numbers, seed 9101 | Names, seed 9102 |
+| --- | ---: | ---: |
+| CPU with eight servers and five shards | 2.06 s | 2.21 s |
+| While copying | 1.87 s | 2.35 s |
+| In the 20 to 30 ticks after the cut | 1.45 s | 1.82 s |
+| Stale while the servers joined, in ticks' worth | 0.34 | 7.5 |
+| Stale while copying | 0.03, in one tick | 2.1, in four ticks |
+| Positions refused while copying | None | 10,000 |
+| Stale or refused from the cut on | None | None |
+| Slowest result of the first three ticks | 336 ms | 729 ms |
+| Against the oracle | Cut off by a time limit | 80 of 80 |
+
+- **The start of the copy is not free on full servers.** With names, the ticks from 5 to 8 s after it were stale, and CPU was up to twice the usual for 12 s. Cold code and growing tables are likely, since all new shards begin at once, but it was not traced. Starting them in turns, and reading at background priority until the cut is named, are untried.
+- The first row is from a minute after the servers joined, when they were still compiling. So the table overstates what the shards gain. No run had eight servers and five shards for as long.
+- No larger load or cluster was run.
+
+Three small servers (10,000 vehicles, W = 10) also grew to five, twice, with one killed during the copy. All 67,000 results were exact and on time, 400 samples equalled the oracle, and every position was saved.
+An export of the 31 ticks around the cut had each accepted position once. In the first run it was the same after all servers were killed, the old shards' folders went when they expired, and the cluster came back from a second such kill.
+In the second, release 0.6.0's archive had all 1,650,000 positions, and its `incident` gave the 21 live results around the cut.
 
 ## What the simulation checked
 
-SIM
+320 seeds struck leaders of old shards, new ones and the control group, mostly within 3 s of the cut. Of their 345 attempts, 324 ended whole, 19 were given up and 2 abandoned.
+48 more had two clusters that reshard through 60 switches. None broke a promise, and none found a bug.
+
+So three bugs were planted. Sealing one copy early gave wrong results in most seeds, and a cut within the lease refused positions. **Counting a copy that was given up as whole passed:** with short windows,
+no result after the 15 s needs the lost ticks. The test of that case now has a window of 24, and `LayoutsTest` states the rule.
+
+One wrong guess showed on real servers. An old layout counted as a lost generation, so just after a restart an export of its ticks was told to go on without them. It now waits 30 s first.
 
 ## Limits
 

@@ -100,7 +100,8 @@ class ReshardingTest {
 
     @Test
     void anOldShardThatIsLostAtTheCutCostsResultsButNoLaterPosition() {
-        Simulation.pass(new Scenario(1, 3, 2, 6, false, 20, (crew, injector) -> {
+        // The window outlasts the wait for the last copies, so later results depend on them.
+        Simulation.pass(new Scenario(1, 3, 2, 24, false, 20, (crew, injector) -> {
             crew.world.run(5000);
             crew.world.every(100, () -> {
                 if (crew.tick() == crew.cluster.layouts().newest().firstTick() - 2) {

@@ -1,8 +1,10 @@
 package io.tailwatch.log.read;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +12,8 @@ import java.util.function.LongSupplier;
 
 /** Which groups have had no leader that can commit for longer than an election takes, as this server sees it. Thread-safe. */
 public final class Absence {
+    private static final Duration LOST_AFTER = Duration.ofSeconds(30);
+
     private final Shards shards;
     private final LongSupplier nanos;
     private final Map<Integer, Long> leaderlessSince = new ConcurrentHashMap<>();
@@ -44,6 +48,14 @@ public final class Absence {
                         .shardsOf(layout.sliceOf(shard))
                         .anyMatch(source -> isAbsent(view.newestGroup(source))))
                 .isPresent();
+    }
+
+    /** Whether it has been succeeded, and may never return. An old layout's shard gets the time that a renewal would give it. */
+    boolean isLost(int group) {
+        Generations view = shards.generations();
+        Long since = leaderlessSince.get(group);
+        return group < view.newestGroup(Groups.shardOf(group))
+                || (view.hasSuccessor(group) && since != null && nanos.getAsLong() - since > LOST_AFTER.toNanos());
     }
 
     /** The manual clock waits for every shard. */

@@ -137,7 +137,7 @@ public final class PathReader {
 
         /** A generation that has been succeeded may never return, and no line in {@code problems} would explain the wait. */
         private boolean exportsFromLostGeneration() {
-            return question.isExport() && shards.generations().hasSuccessor(group);
+            return question.isExport() && absence.isLost(group);
         }
 
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */

@@ -131,7 +131,11 @@ class ReshardedLogTest {
         assertHas(cluster.await(gateway.readTick(0, CUT_AT + 1, CUT_AT + 1)), new Slice(0, 2)::holds);
         assertThat(gateway.isAbsent(2, CUT_AT + 4)).isFalse();
         assertThat(cluster.log(2).problems()).singleElement().asString().contains("resharded at tick " + CUT_AT);
-        assertThatThrownBy(() -> cluster.await(gateway.readTick(0, CUT_AT - 1)))
+        CompletableFuture<TickPositions> ofTheOld = gateway.readTick(0, CUT_AT - 1);
+        cluster.advance(10_000);
+        assertThat(ofTheOld).as("while the old shard may only be restarting").isNotDone();
+        cluster.advance(20_000);
+        assertThatThrownBy(() -> cluster.await(ofTheOld))
                 .hasCauseInstanceOf(PositionLog.AwayException.class)
                 .hasMessageContaining("ticks %d to %d", CUT_AT - 1, CUT_AT - 1);
     }

@@ -35,8 +35,9 @@ class SwitchSeedsTest {
 
     @Test
     void withoutAFaultASwitchCostsNoResult() {
-        LongStream.range(0, 6).parallel().forEach(seed -> {
-            Outcome outcome = TwoClusters.run(seed, Plan.plain(0), UnaryOperator.identity());
+        LongStream.range(0, 10).parallel().forEach(seed -> {
+            Plan plan = seed < 6 ? Plan.plain(0) : Plan.plain(0).resharding();
+            Outcome outcome = TwoClusters.run(seed, plan, UnaryOperator.identity());
             assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
             assertThat(outcome.gap()).isFalse();
             assertThat(outcome.dropped()).isZero();
