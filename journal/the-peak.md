@@ -90,6 +90,26 @@ So the limit is about 3 µs, and the profile is flat. But that run's losses had 
 | Costs are predicted from a sample of the usual queries. With it, less spare room for tracked candidates, and varints without branches. | `PartitionBenchmark`, 150,000 queries by night: ms a tick, in two stretches | 737, 646 | 710, 639 | Only the sample. It was 1% of the profile, and all on one thread. The others were within the noise. |
 | Results' files bypass the page cache | CPU ns a byte, against writing over a cached file | 0.15 | 0.17 in writes of 256 kB, 0.07 in 1 MB | No. It would save 0.02 µs, and a stall of the disk would drop results sooner. |
 
+Not measured apart: new arrays in place of old ones that took a reference for each query, an order that lets go of its queries unless they have names, and two loops that fetch ahead in delivery.
+
+## The whole peak
+
+`benchmarks/scorecard peak`, on five servers of 4 cores and 9,600 MB of heap, on a virtual AMD EPYC that ran nothing else. The load had 12 cores. About 2,000 rides start and end each second. Each row is one run, after 60 ticks of warm-up, and its one sample was right.
+98620e99 has only the new account, and b67b5f7f has the rest.
+
+| Commit | Seed, ticks | Withheld by the host, core-s | On time | Saved | p50, p99, ms | µs a result: matching, all |
+| --- | --- | ---: | --- | --- | --- | --- |
+| 98620e99 | 2, 50 | 65, with the making of the graph | 90.3% | 99.89% | 827, 1,221 | 8.4, 17.1 |
+| b67b5f7f | 2, 50 | 1 | 98.4% | 100% | 561, 1,012 | 7.2, 13.8 |
+| b67b5f7f | 3, 100 | 194 | 80.1% | 99.94% | 897, 1,237 | 8.0, 15.9 |
+
+**The peak is admitted, but it is not held.** The goal was 99.99% at 10 µs. The host's speed differed so much that the first two rows do not show what the changes gained.
+
+- **Memory holds.** No run had a full collection. The heaps had 4.2 to 4.8 GB after a late mixed collection, and 6.4 at most after any.
+- **The quiet run lost nearly all in two ticks,** 86 and 96, which were each 65% on time. The cause was not traced. Its mean tick took 653 ms, of which 430 were the search, so one pause or move is enough.
+- **A fourth run, with UUIDs and a server down, had not ended after 280 s,** and was stopped with no report. Its heaps had 7.3 GB at most after a collection, and no full one. So that case fits only by the account's sums, as does an hour of rows.
+- Matching took 7.2 µs here, and 4.9 at a quarter of the size on another machine. We had taken the cost of a query to be the same at any size.
+
 ## Wrong guesses
 
 - The first profile had 2% in opening watches and 0.6% in making empty results. Those were samples that followed a stall, and cache misses of the code beside them.
@@ -97,5 +117,7 @@ So the limit is about 3 µs, and the profile is flat. But that run's losses had 
 
 ## Not done
 
+- Matching is half of the time, and four times its roofline. In the profile, a fifth of it was bookkeeping: three passes over all queries, about twenty objects for each, and three arrays for each result.
+- Ten servers have the room and should have the time, but were not run.
 - At the peak a server keeps 4.5 GB of results in files, and writes 60 MB a second. On a machine of 16 GiB those pages compete with the road index. No run had so little memory.
 - A stream that has fallen behind looks each query up in every part of every server, 120 times in all. That was 3% of the overloaded run.
