@@ -19,10 +19,10 @@ final class TeamRule {
     /** What the smallest team may need, of a tick and of its regions' room. */
     private record Limits(double time, double memory) {}
 
-    /** The time is reckoned from a larger team's, which is about a fifth too high, since fewer regions probe each other less. */
-    private static final Limits TO_FORM = new Limits(0.55, 0.5);
+    /** The time is reckoned from a larger team's, and proves about a third less, since fewer regions probe each other less. */
+    private static final Limits TO_FORM = new Limits(0.7, 0.5);
 
-    private static final Limits TO_STAY = new Limits(0.75, 0.8);
+    private static final Limits TO_STAY = new Limits(0.8, 0.8);
 
     private static final int MOST_TEAMS = 3;
 
@@ -140,7 +140,7 @@ final class TeamRule {
     }
 
     private void doubt(ClusterState state, TeamLimit objection, long tick) {
-        if (objection == TeamLimit.STARTING) {
+        if (objection == TeamLimit.STARTING && wanted == present) {
             return;
         }
         limit = wanted > present ? limit : objection;
@@ -153,7 +153,8 @@ final class TeamRule {
                         > TO_STAY.time;
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
         tightTicks++;
-        boolean givesUpForming = wanted > present && (objection != TeamLimit.TIME || tightTicks >= TICKS_TO_FORM);
+        boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING;
+        boolean givesUpForming = wanted > present && (!mayPass || tightTicks >= TICKS_TO_FORM);
         if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
             if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
                 restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;

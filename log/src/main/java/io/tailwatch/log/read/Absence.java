@@ -23,12 +23,12 @@ public final class Absence {
         this.nanos = nanos;
     }
 
-    /** Every few milliseconds. A server that is cut off knows nothing of the groups. */
+    /** Often after any news of servers or leaders. A server that is cut off knows nothing of the groups. */
     public void review() {
         boolean hasMajority = shards.liveness().hasMajority();
         List<Integer> leaderless = shards.generations()
                 .groups(shards.founding())
-                .filter(group -> hasMajority && (shards.leader(group) == Shards.NOBODY || !shards.canCommit(group)))
+                .filter(group -> hasMajority && isLeaderless(group))
                 .boxed()
                 .toList();
         leaderlessSince.keySet().retainAll(leaderless);
@@ -58,9 +58,16 @@ public final class Absence {
                 || (view.hasSuccessor(group) && since != null && nanos.getAsLong() - since > LOST_AFTER.toNanos());
     }
 
-    /** The manual clock waits for every shard. */
+    /** The manual clock waits for every shard. One that is back counts at once, since the next review may come after a close. */
     public boolean isAbsent(int group) {
         Long since = leaderlessSince.get(group);
-        return since != null && !shards.clock().manual() && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos();
+        return since != null
+                && !shards.clock().manual()
+                && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos()
+                && isLeaderless(group);
+    }
+
+    private boolean isLeaderless(int group) {
+        return shards.leader(group) == Shards.NOBODY || !shards.canCommit(group);
     }
 }
