@@ -58,7 +58,7 @@ In the second, release 0.6.0's archive had all 1,650,000 positions, and its `inc
 48 more had two clusters that reshard through 60 switches. None broke a promise, and none found a bug.
 
 So three bugs were planted. Sealing one copy early gave wrong results in most seeds, and a cut within the lease refused positions. **Counting a copy that was given up as whole passed:** with short windows,
-no result after the 15 s needs the lost ticks. The test of that case now has a window of 24, and `LayoutsTest` states the rule.
+no result after the 15 s needs the lost ticks. The test of that case now has a window of 24, and catches it.
 
 One wrong guess showed on real servers. An old layout counted as a lost generation, so just after a restart an export of its ticks was told to go on without them. It now waits 30 s first.
 
