@@ -19,10 +19,13 @@ final class TeamRule {
     /** What the smallest team may need, of a tick and of its regions' room. */
     private record Limits(double time, double memory) {}
 
-    /** The time is reckoned from a larger team's, and proves about a third less, since fewer regions probe each other less. */
-    private static final Limits TO_FORM = new Limits(0.7, 0.5);
+    /** The time is reckoned from a larger team's, and proves about a third less. So the load can double. */
+    private static final Limits TO_FORM = new Limits(0.55, 0.5);
 
-    private static final Limits TO_STAY = new Limits(0.8, 0.8);
+    /** A third team adds little safety, and takes the slack that the larger of two has. */
+    private static final Limits TO_FORM_A_THIRD = new Limits(0.35, 0.5);
+
+    private static final Limits TO_STAY = new Limits(0.75, 0.8);
 
     private static final int MOST_TEAMS = 3;
 
@@ -130,7 +133,7 @@ final class TeamRule {
         tightTicks = Math.max(0, tightTicks - 1);
         hastyTicks = 0;
         if (wanted == present) {
-            Optional<TeamLimit> againstMore = objection(state, wanted + 1, TO_FORM);
+            Optional<TeamLimit> againstMore = objection(state, wanted + 1, wanted == 1 ? TO_FORM : TO_FORM_A_THIRD);
             roomyTicks = Math.clamp(roomyTicks + (againstMore.isPresent() ? -1 : 1), 0, TICKS_TO_FORM);
             limit = againstMore.orElse(tick < restsUntilTick ? TeamLimit.RESTING : TeamLimit.FORMING);
             if (roomyTicks >= TICKS_TO_FORM && tick >= restsUntilTick) {

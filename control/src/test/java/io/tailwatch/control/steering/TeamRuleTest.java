@@ -48,7 +48,7 @@ class TeamRuleTest {
 
     @Test
     void aBusyClusterStaysOneTeam() {
-        run(100, () -> 150);
+        run(100, () -> 130);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -78,7 +78,7 @@ class TeamRuleTest {
     @Test
     void teamsMergeWithinSixTicksOnceNoneHasTime() {
         form();
-        run(6, () -> 280);
+        run(6, () -> 250);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -94,7 +94,7 @@ class TeamRuleTest {
     @Test
     void aLoadThatWaversRoundTheLimitFormsTeamsOnce() {
         SplittableRandom random = new SplittableRandom(1);
-        run(600, () -> random.nextInt(100, 175));
+        run(600, () -> random.nextInt(60, 155));
         assertThat(counts).containsExactly(1, 2);
     }
 
