@@ -14,7 +14,7 @@ class TeamRuleTest {
     private static final List<List<Integer>> ONE = List.of(List.of(0, 1, 2, 3, 4));
     private static final List<List<Integer>> TWO = List.of(List.of(0, 1, 2), List.of(3, 4));
 
-    private final SteeredCluster cluster = new SteeredCluster(5);
+    private SteeredCluster cluster = new SteeredCluster(5);
     private final List<Integer> counts = new ArrayList<>();
     private boolean hasWork = true;
 
@@ -80,6 +80,15 @@ class TeamRuleTest {
         form();
         run(6, () -> 250);
         assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void aThirdTeamNeedsMoreTimeToSpare() {
+        cluster = new SteeredCluster(6);
+        run(100, () -> 100);
+        assertThat(teams()).hasSize(2);
+        run(40, () -> 60);
+        assertThat(teams()).hasSize(3);
     }
 
     @Test
