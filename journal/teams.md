@@ -35,7 +35,7 @@ since a team that is loading or has a slow server says too much. Memory is admit
 
 | The smallest team would need | Forms | Merges |
 | --- | --- | --- |
-| Of a tick | Up to 70%, when ten more ticks have said so than not | Over 80%: after two ticks if no team has time, else after a minute |
+| Of a tick | Up to 55%, or 35% for a third team, when ten more ticks have said so than not | Over 75%: after two ticks if no team has time, else after a minute |
 | Of its room | Up to 50% | Over 80%, after two ticks |
 
 After a merge for time or memory no team forms for a minute, and that doubles up to an hour until teams have lasted ten minutes. A cluster with no traffic is one team, since any load may come at once.
@@ -47,7 +47,10 @@ After a merge for time or memory no team forms for a minute, and that doubles up
 ## Wrong guesses
 
 - **That a team of two needs the sum of five regions' time.** Five took 65% to 70% of a tick between them, and two took 45%. At the larger load it was 110% and 65%. Fewer regions probe each other less, and the compiler has finished by then.
-  The limit for forming was 45%, then 55%, at which a quarter of the city had its second team only after 87 ticks. It is now 70%, which proves to be about 45%.
+  So the limit for forming was raised from 55% to 70%, since a quarter of the city had its second team only after 87 ticks.
+- **That teams at the edge would get through a doubled load by doing their own shares first.** They did not: 93.7% on time, against 99.6% for one team. Adding 18,700 queries at once stalled the one-core servers for two ticks,
+  one was then drained, and the merge came eight ticks into the surge, on four servers. Slack is worth more than the rule had allowed, so the limit went back to 55%. There a doubling cost 0.05 of a tick, and the teams stayed.
+  On ten separate machines three teams had a median of 473 ms, and lost 0.30 of a tick as they merged after a zone's loss. So a third team needs 35%, which was not run.
 - **That mean load shows overload.** In the simulation, five of six overloaded clusters never merged: a few long steps ran over the tick while the other cores idled. A region that has been short of time for three ticks now counts as full.
 - **That ten good ticks in a row would come.** Each move makes some ticks dear, so ticks now count for and against.
 - The first run formed no team. Another part already gossiped under the subject `load`, and the rule read its brace as 123%.
@@ -63,5 +66,6 @@ That saves nothing where every server has a region, which is the usual case. Two
 ## What is left
 
 - A team takes 2.5 times as long to search as all five did. With a shard's election before it, a one-core team at 60% of a tick ran out of time.
+- A merge comes six to eight ticks after an overload begins: three until a region says so, two to be sure, and two to take effect. A surge beyond double costs more meanwhile than it would cost one team.
 - Both teams read from the shards' leaders, so teams save no round trip between sites.
 - A server is on its way to the second team for about ten ticks, and a fault then finds one small team.

@@ -30,3 +30,14 @@ The restarts took so long that the crash and eleven pauses were left out. It was
 | A pause of 1.5 s | Three and two, both at 40% to 70% of a tick | 0.28 |
 | Three pauses under 0.1 s, and a host that steals time | Two | 0 |
 | Three restarts | Two throughout; once a team of one, at 68% | 0.003 |
+
+## A sudden load
+
+No fault was made. The surge lasts 25 ticks, and its queries are added a few ticks before. All runs saved 100%.
+
+| Load | Surge | Limit for forming | On time | What the teams did |
+| --- | --- | --- | --- | --- |
+| 550,000 and 16,000 | `--surge-city 1`, which doubles the queries | One team | 99.56% | |
+| The same | The same | 80% | 93.68% | Merged after eight ticks, without a server that had drained |
+| 500,000 and 12,500 | `--surge 6000`, on costly riders | 70% | 98.02% | Merged after six ticks. Not run with one team. |
+| 400,000 and 10,000 | `--surge-city 1` | 55%, as built | 99.90% | Stayed, at up to 58% of a tick. Not run with one team. |
