@@ -41,7 +41,8 @@ record RideRecord(
 
     /** For a record that states no time, since a start and its end often share a timestamp. */
     static Sequence sequence(String topic, int partition, long offset) {
-        return new Sequence(Names.number("topic " + topic + " partition " + partition), offset);
+        // A topic has at most 249 characters, and a name 256.
+        return new Sequence(Names.number(partition + " " + topic), offset);
     }
 
     boolean ends() {
