@@ -188,6 +188,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [kafka-sink-thread](kafka-sink-thread.md) | How does a Kafka sink keep going when Connect does not call it? | It pauses no partition, and has a thread and a producer of its own | Yes |
 | [host-names](host-names.md) | How do servers and the client call a host that Java's URLs and TLS refuse? | Call its address, and check the name in the trust manager | Yes |
 | [helm-chart](helm-chart.md) | How does it run on Kubernetes with no risk to its data? | A StatefulSet for each server, read from `config.json`, which restarts nothing by itself | |
+| [archive-serves-cases](archive-serves-cases.md) | How does an agent get a ride's evidence without a shell? | One audited route of the archive, and a child process for each case | |
 
 ## Maps and files
 
