@@ -3,7 +3,7 @@
 Each result had one server that could make it. So a pause of 1.3 to 1.6 s cost 0.2 to 0.5 of a tick, while most cores idled. On ten shared machines the country by day was 99.29% and 99.76% on time,
 and the two clusters missed different ticks. Matching is a function of the sealed log, so spare servers can do it again. A *team* holds all paths under its own map, and a gateway takes the first exact result.
 
-The runs are in [runs/teams.md](runs/teams.md). All are single runs on five servers of one core, beside other work. The full-size city was not run.
+The runs are in [runs/teams.md](runs/teams.md). All are single runs on five servers of one core, beside other work. The full-size city was not run on five servers.
 
 ## The options
 
@@ -50,7 +50,7 @@ After a merge for time or memory no team forms for a minute, and that doubles up
   So the limit for forming was raised from 55% to 70%, since a quarter of the city had its second team only after 87 ticks.
 - **That teams at the edge would get through a doubled load by doing their own shares first.** They did not: 93.7% on time, against 99.6% for one team. Adding 18,700 queries at once stalled the one-core servers for two ticks,
   one was then drained, and the merge came eight ticks into the surge, on four servers. Slack is worth more than the rule had allowed, so the limit went back to 55%. There a doubling cost 0.05 of a tick, and the teams stayed.
-  On ten separate machines three teams had a median of 473 ms, and lost 0.30 of a tick as they merged after a zone's loss. So a third team needs 35%, which was not run.
+  On ten separate machines three teams lost 0.39 of a tick to a zone's loss, with a median of 473 ms on 14.8 cores. Release 0.6.0 lost 0.22, with 285 ms on 9.2. So a third team needs 35%, which was not run.
 - **That mean load shows overload.** In the simulation, five of six overloaded clusters never merged: a few long steps ran over the tick while the other cores idled. A region that has been short of time for three ticks now counts as full.
 - **That ten good ticks in a row would come.** Each move makes some ticks dear, so ticks now count for and against.
 - The first run formed no team. Another part already gossiped under the subject `load`, and the rule read its brace as 123%.
