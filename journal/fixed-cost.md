@@ -138,4 +138,4 @@ A start under load is no slower. Three servers of one core had 100,000 everyday 
 So it can pass, with no margin, and the bug stays open. The cores are full in those seconds, and each server also stops once for a collection of 170 to 320 ms.
 
 On eight cores the last build passed these, once each, and the backlog took 0.3 to 0.6 s: `long-outage`, `majority-down`, `all-down`, `restart:control`, `kill:shard`, `pause-300ms:shard`, `slow-start:control`,
-`rolling-restart` and `cut-link:control`. They were three runs. The rest of `--faults all` and the zone faults were not run.
+and `rolling-restart`; and at the control leader `cut-link`, `pause-5s`, `slow-link`, `slow-cores`, `isolate`, `mute`, `deaf`, `suspend` and `clock-leap`. They were four runs. The rest of `--faults all` and the zone faults were not run.
