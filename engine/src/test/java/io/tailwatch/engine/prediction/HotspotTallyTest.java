@@ -92,6 +92,53 @@ class HotspotTallyTest {
         });
     }
 
+    /** The members have an edge each, and then meet on a spot for which full roads have no room. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHotspotStartsAfreshForANewSpotOnlyIfItsRoadsAreFull(boolean full) {
+        int window = 5;
+        int meetingTick = 3;
+        int members = full ? HotspotRoads.MOST_STRETCHES + 100 : HotspotRoads.MOST_STRETCHES / 2;
+        RoadGraph town = CityGenerator.generate(1500, 1);
+        SplittableRandom random = new SplittableRandom(1);
+        Points points = (slot, tick) ->
+                pointOn(town, tick < meetingTick ? slot : town.edgeCount() - 1 - random.nextInt(4), random);
+        RoadIndex roads = RoadIndexes.build(town);
+        Distances distances = roads.newDistances();
+        PathStore paths = new PathStore(window);
+        MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
+        Indexes indexes = new Indexes(roads, Horizon.of(window), paths, budget);
+        HotspotTerms hotspotTerms = new HotspotTerms(indexes, distances);
+        Rider rider = new Rider(paths);
+        int[] slots = IntStream.rangeClosed(1, members).toArray();
+        HotspotTally tally = null;
+        IntArrayList cleared = new IntArrayList();
+        for (int tick = 0; tick < 50; tick++) {
+            paths.moveTo(tick, Workers.INLINE);
+            append(paths, tick, points);
+            while (paths.pathCount() <= members) {
+                add(paths, paths.pathCount(), tick, points);
+            }
+            indexes.update(paths.endLoad(), Workers.INLINE);
+            rider.follow(0, Rider.NO_POINTS, tick);
+            if (tally != null && !tally.catchUp(hotspotTerms)) {
+                cleared.add(tick);
+                assertThat(indexes.hotspot.isEmpty()).isTrue();
+                assertThat(indexes.hotspot.memberAt(1)).isEqualTo(Hotspot.NONE);
+                tally = null;
+            }
+            if (tally == null) {
+                tally = new HotspotTally(indexes, rider);
+            }
+            indexes.hotspot.enlist(IntArrayList.wrap(slots), true);
+            tally.cover(hotspotTerms, new DeferredCandidates());
+
+            assertThat(indexes.hotspot.roads().isFull()).isEqualTo(full && cleared.isEmpty());
+            compare(tally, slots, paths, distances, !cleared.isEmpty());
+        }
+        assertThat(cleared.toIntArray()).isEqualTo(full ? new int[] {17} : new int[0]);
+    }
+
     private static long pointOn(RoadGraph graph, int edge, SplittableRandom random) {
         return Point.of(edge, random.nextInt(Math.min(graph.lengthDm(edge), HotspotRoads.LONGEST) + 1));
     }
@@ -115,7 +162,6 @@ class HotspotTallyTest {
         Rider rider = new Rider(paths);
         SplittableRandom random = new SplittableRandom(window);
         HotspotTally tally = null;
-        long[] terms = new long[window];
         int continued = 0;
         int renumbered = 0;
         long generation = 0;
@@ -126,19 +172,9 @@ class HotspotTallyTest {
             if (paths.holds(leaver)) {
                 paths.remove(leaver);
             }
-            int now = tick;
-            int[] stayers = held(paths);
-            paths.append(
-                    stayers,
-                    Arrays.stream(stayers)
-                            .mapToLong(slot -> points.of(slot, now))
-                            .toArray(),
-                    stayers.length);
+            append(paths, tick, points);
             while (paths.pathCount() < PATHS) {
-                int vehicle = vehicles++;
-                long[] path = new long[window];
-                Arrays.setAll(path, i -> points.of(vehicle, now + 1 - window + i));
-                paths.add(new VehiclePath(vehicle, path, 0));
+                add(paths, vehicles++, tick, points);
             }
             indexes.update(paths.endLoad(), Workers.INLINE);
             if (tick > lastTick || random.nextInt(3) == 0 || tick % 20 > 16) {
@@ -155,26 +191,40 @@ class HotspotTallyTest {
             int[] slots = Arrays.stream(held(paths)).skip(1).toArray();
             indexes.hotspot.enlist(IntArrayList.wrap(slots), true);
             tally.cover(hotspotTerms, new DeferredCandidates());
-            long[] keys = new long[tally.size()];
-            keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
-            assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray())
-                    .isEqualTo(slots);
-            for (long key : keys) {
-                distances.between(
-                        paths.path(0).points(),
-                        0,
-                        paths.path(SlotKeys.slot(key)).points(),
-                        0,
-                        window,
-                        terms);
-                long score = Arrays.stream(terms).sum();
-                assertThat(SlotKeys.lowerBound(key)).isBetween(exact ? score : 0, score);
-            }
+            compare(tally, slots, paths, distances, exact);
             assertThat(budget.used()).isPositive();
         }
         assertThat(continued).isGreaterThan(10);
         assertThat(renumbered).as("times that it outlived its members' numbers").isPositive();
         assertThat(budget.used()).as("held by an idle hotspot").isZero();
+    }
+
+    private static void append(PathStore paths, int tick, Points points) {
+        int[] stayers = held(paths);
+        paths.append(
+                stayers,
+                Arrays.stream(stayers).mapToLong(slot -> points.of(slot, tick)).toArray(),
+                stayers.length);
+    }
+
+    private static void add(PathStore paths, int vehicle, int tick, Points points) {
+        long[] path = new long[paths.window()];
+        Arrays.setAll(path, i -> points.of(vehicle, tick + 1 - path.length + i));
+        paths.add(new VehiclePath(vehicle, path, 0));
+    }
+
+    private static void compare(HotspotTally tally, int[] slots, PathStore paths, Distances distances, boolean exact) {
+        long[] keys = new long[tally.size()];
+        keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
+        assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray())
+                .isEqualTo(slots);
+        long[] terms = new long[paths.window()];
+        for (long key : keys) {
+            distances.between(
+                    paths.path(0).points(), 0, paths.path(SlotKeys.slot(key)).points(), 0, terms.length, terms);
+            long score = Arrays.stream(terms).sum();
+            assertThat(SlotKeys.lowerBound(key)).isBetween(exact ? score : 0, score);
+        }
     }
 
     private static int[] held(PathStore paths) {
