@@ -149,6 +149,11 @@ record Scenario(
                 seed, servers < 5 ? servers + 2 : servers, shards, window, manual, vehicles, zones, 5, script);
     }
 
+    /** A bare {@link Script} allows no teams. */
+    Scenario asOneTeam() {
+        return new Scenario(seed, servers, shards, window, manual, vehicles, zones, replicas, script::play);
+    }
+
     ClusterConfig config() {
         return new ClusterConfig(
                         ClusterConfig.FORMAT,

@@ -14,28 +14,28 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
     @Test
     void noSeedBreaksAPromise() {
-        assertThat(sweep(System.getProperty("seeds", "0-199"), Scenario::of))
+        assertThat(sweepBothWays(System.getProperty("seeds", "0-199"), Scenario::of))
                 .as("failed seeds")
                 .isEmpty();
     }
 
     @Test
     void noDisasterBreaksAPromiseOrNeedsAnOperator() {
-        assertThat(sweep(System.getProperty("seeds", "0-23"), Scenario::ofDisaster))
+        assertThat(sweepBothWays(System.getProperty("seeds", "0-23"), Scenario::ofDisaster))
                 .as("failed seeds")
                 .isEmpty();
     }
 
     @Test
     void noDiskThatIsEmptiedOrRolledBackBreaksAPromise() {
-        assertThat(sweep(System.getProperty("seeds", "0-23"), Scenario::ofDisks))
+        assertThat(sweepBothWays(System.getProperty("seeds", "0-23"), Scenario::ofDisks))
                 .as("failed seeds")
                 .isEmpty();
     }
 
     @Test
     void fiveReplicasBreakNoPromise() {
-        assertThat(sweep(
+        assertThat(sweepBothWays(
                         System.getProperty("seeds", "0-39"),
                         seed -> (seed % 4 == 0 ? Scenario.ofDisks(seed) : Scenario.of(seed)).withFiveReplicas()))
                 .as("failed seeds")
@@ -60,13 +60,27 @@ class SeedsTest {
 
     public static void main(String[] arguments) {
         LongFunction<Scenario> kind = Boolean.getBoolean("disasters") ? Scenario::ofDisaster : Scenario::of;
-        System.out.println(sweep(System.getProperty("seeds"), kind).size() + " failed");
+        System.out.println(sweepBothWays(System.getProperty("seeds"), kind).size() + " failed");
     }
 
     static List<Long> sweep(String seeds, LongFunction<Scenario> kind) {
+        return failedOf(seeds, seed -> Simulation.run(kind.apply(seed)));
+    }
+
+    /** A second team's results can hide what a fault costs a full cluster. So a seed that had some runs again as one team. */
+    private static List<Long> sweepBothWays(String seeds, LongFunction<Scenario> kind) {
+        return failedOf(seeds, seed -> {
+            Simulation.Outcome first = Simulation.run(kind.apply(seed));
+            return first.broken().isEmpty() && first.computedTwice() > 0
+                    ? Simulation.run(kind.apply(seed).asOneTeam())
+                    : first;
+        });
+    }
+
+    private static List<Long> failedOf(String seeds, LongFunction<Simulation.Outcome> run) {
         return Arrays.stream(parse(seeds))
                 .parallel()
-                .mapToObj(seed -> Simulation.run(kind.apply(seed)))
+                .mapToObj(run)
                 .filter(outcome -> !outcome.broken().isEmpty())
                 .peek(System.out::println)
                 .map(outcome -> outcome.scenario().seed())
