@@ -14,7 +14,7 @@ class TeamRuleTest {
     private static final List<List<Integer>> ONE = List.of(List.of(0, 1, 2, 3, 4));
     private static final List<List<Integer>> TWO = List.of(List.of(0, 1, 2), List.of(3, 4));
 
-    private final SteeredCluster cluster = new SteeredCluster(5);
+    private SteeredCluster cluster = new SteeredCluster(5);
     private final List<Integer> counts = new ArrayList<>();
     private boolean hasWork = true;
 
@@ -48,7 +48,7 @@ class TeamRuleTest {
 
     @Test
     void aBusyClusterStaysOneTeam() {
-        run(100, () -> 150);
+        run(100, () -> 130);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -78,8 +78,17 @@ class TeamRuleTest {
     @Test
     void teamsMergeWithinSixTicksOnceNoneHasTime() {
         form();
-        run(6, () -> 280);
+        run(6, () -> 250);
         assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void aThirdTeamNeedsMoreTimeToSpare() {
+        cluster = new SteeredCluster(6);
+        run(100, () -> 100);
+        assertThat(teams()).hasSize(2);
+        run(40, () -> 60);
+        assertThat(teams()).hasSize(3);
     }
 
     @Test
@@ -94,7 +103,7 @@ class TeamRuleTest {
     @Test
     void aLoadThatWaversRoundTheLimitFormsTeamsOnce() {
         SplittableRandom random = new SplittableRandom(1);
-        run(600, () -> random.nextInt(100, 175));
+        run(600, () -> random.nextInt(60, 155));
         assertThat(counts).containsExactly(1, 2);
     }
 
