@@ -151,7 +151,8 @@ record Scenario(
 
     /** A bare {@link Script} allows no teams. */
     Scenario asOneTeam() {
-        return new Scenario(seed, servers, shards, window, manual, vehicles, zones, replicas, script::play);
+        Script bare = (crew, injector) -> script.play(crew, injector);
+        return new Scenario(seed, servers, shards, window, manual, vehicles, zones, replicas, bare);
     }
 
     ClusterConfig config() {
