@@ -149,6 +149,12 @@ record Scenario(
                 seed, servers < 5 ? servers + 2 : servers, shards, window, manual, vehicles, zones, 5, script);
     }
 
+    /** A bare {@link Script} allows no teams. */
+    Scenario asOneTeam() {
+        Script bare = (crew, injector) -> script.play(crew, injector);
+        return new Scenario(seed, servers, shards, window, manual, vehicles, zones, replicas, bare);
+    }
+
     ClusterConfig config() {
         return new ClusterConfig(
                         ClusterConfig.FORMAT,
