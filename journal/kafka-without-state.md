@@ -14,7 +14,9 @@ Every delivery of a record must have the same `as_of`. A stated `time` is used t
 | The offset's last six digits, as nanoseconds | Built first. Two records of a ride in one millisecond changed places if a multiple of a million lay between their offsets. |
 | The whole offset, as nanoseconds | A partition's records never change places. Their times run ahead by a second for each billion records, or 3.5 s a year in a city's one partition. That matters only if a ride's records are in two partitions, or only some state a time, and they are that close together. Built second. It let an end [lose to its start](bugs/kafka/kafka-end-loses-a-tie-across-partitions.md) in another partition. |
 | A rank for each ride and millisecond, in the sink's memory | Not built. A restart loses the ranks unless offsets are held back, and nothing says for how long: timestamps need not rise within a partition. |
-| **The partition and offset go to the cluster, beside the time** | The id's row keeps them, at up to about 15 bytes. They decide a tie within one partition, and otherwise an end wins for good. No time is altered. |
+| **The partition and offset go to the cluster, beside the time** | The id's row keeps each partition's last, at about 15 bytes. A ride has ended if any of those is an end. No time is altered. One partition's alone [was not enough](bugs/queries/tie-of-two-partitions-goes-by-arrival.md). |
+
+A record does not say which making of its topic it is from. So if a topic returns with lower offsets, between a start and an end of one millisecond, that end is a dead letter.
 
 No single number can order both cases, and two were tried before that was seen. Another wrong guess was that the time must stay within its millisecond, which has only a million nanoseconds. An end that leaves its ride running is a dead letter. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
 

@@ -101,7 +101,7 @@ final class OrderedChanges {
                 Row row = Objects.requireNonNull(draft.row(query.id()));
                 if (row.asOf() < command.asOf()) {
                     draft.queries = draft.queries.changing(query, query.restated(query.names(), command.asOf()));
-                    date(query.id(), Row.NO_NAME, command.feed(), command.asOf(), null, false);
+                    date(query.id(), Row.NO_NAME, command.feed(), command.asOf(), LastChanges.NONE, false);
                 }
             }
         }
@@ -124,12 +124,12 @@ final class OrderedChanges {
     }
 
     /** Gives the id's own row a change's time. The time that it had in another feed must still reach that feed's floor. */
-    private void date(long id, long fingerprint, String feed, long asOf, @Nullable Sequence sequence, boolean isEnd) {
+    private void date(long id, long fingerprint, String feed, long asOf, LastChanges lasts, boolean isEnd) {
         Row row = Objects.requireNonNullElseGet(draft.row(id), () -> Row.blank(id, Row.Use.NONE));
         if (row.hasTime() && !row.feed().equals(feed)) {
             draft.rows = draft.rows.withOther(id, Row.NO_NAME, row.feed(), row.asOf());
         }
-        draft.rows = draft.rows.keeping(row.named(fingerprint).at(feed, asOf, sequence, isEnd));
+        draft.rows = draft.rows.keeping(row.named(fingerprint).at(feed, asOf, lasts, isEnd));
         draft.noteChange(id);
     }
 
@@ -181,6 +181,7 @@ final class OrderedChanges {
                 remember(fingerprint);
                 return ChangeReceipt.refused(id, ChangeOutcome.NAME_TAKEN, QueryBook.nameTaken(id));
             }
+            noteIfLast();
             if (isRepeat()) {
                 return applied();
             }
@@ -197,11 +198,42 @@ final class OrderedChanges {
             return query == null ? end() : start(query);
         }
 
-        /** An end wins, unless its own partition says otherwise. */
-        private boolean winsTheTie(Row tied) {
-            return Sequence.areComparable(sequence, tied.sequence())
-                    ? Sequence.follows(sequence, tied.sequence())
-                    : query == null && (!tied.ended() || (tied.sequence() != null && standing == null));
+        /** The row's, if this change has their time and they can order it. */
+        private @Nullable LastChanges tied() {
+            return sequence != null
+                            && row != null
+                            && row.asOf() == asOf
+                            && row.orders(feed)
+                            && row.lasts().canOrder(sequence)
+                    ? row.lasts()
+                    : null;
+        }
+
+        /** An end wins unless its own partition has a later change, and a start only after its own partition's. */
+        private boolean winsTheTie(Row before) {
+            LastChanges lasts = tied();
+            if (lasts != null && sequence != null && lasts.hasPartitionOf(sequence)) {
+                return lasts.isNews(sequence)
+                        && (query == null || !lasts.with(sequence, false).hasAnEnd());
+            }
+            return query == null && (!before.ended() || (!before.lasts().all().isEmpty() && standing == null));
+        }
+
+        private LastChanges lastsAfter() {
+            LastChanges lasts = tied();
+            if (lasts != null && sequence != null) {
+                return lasts.with(sequence, query == null);
+            }
+            return row != null && row.asOf() == asOf ? LastChanges.NONE : LastChanges.of(sequence, query == null);
+        }
+
+        /** A change that has no effect may still be its partition's last. */
+        private void noteIfLast() {
+            LastChanges lasts = tied();
+            if (row != null && lasts != null && sequence != null && lasts.isNews(sequence) && !winsTheTie(row)) {
+                draft.rows = draft.rows.keeping(row.at(row.feed(), asOf, lastsAfter(), row.ended()));
+                draft.noteChange(id);
+            }
         }
 
         /** Only then does the row prove that an end is no older than the query that stands. */
@@ -230,9 +262,7 @@ final class OrderedChanges {
             } else {
                 requireRoomForNewRow();
             }
-            // Else two partitions' copies could end and start the id in turn.
-            boolean isFinal = row != null && row.asOf() == asOf && !Sequence.areComparable(sequence, row.sequence());
-            date(id, fingerprint, feed, asOf, isFinal ? null : sequence, true);
+            date(id, fingerprint, feed, asOf, lastsAfter(), true);
             return applied();
         }
 
@@ -249,7 +279,7 @@ final class OrderedChanges {
             } else {
                 begin(wanted);
             }
-            date(id, fingerprint, feed, asOf, sequence, false);
+            date(id, fingerprint, feed, asOf, lastsAfter(), false);
             return applied();
         }
 

@@ -1,7 +1,6 @@
 package io.tailwatch.control;
 
 import io.tailwatch.model.Names;
-import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the id's name, or {@link #NO_NAME}
  * @param feed the one whose floor rises to {@code asOf} when the row is forgotten
  * @param asOf of the newest ordered change, or {@link StandingQuery#NO_TIME}
- * @param sequence of that change, or null if it had none, or an end of that time has come from elsewhere
+ * @param lasts of that time
  * @param ended whether an end has come at or after that time
  * @param keptUntil in Unix seconds. An id's own row also stays while the table has a query of the id.
  */
@@ -26,7 +25,7 @@ public record Row(
         long fingerprint,
         String feed,
         long asOf,
-        @Nullable Sequence sequence,
+        LastChanges lasts,
         boolean ended,
         long keptUntil) {
     /** Which query the id is at. The order is part of the stored formats. */
@@ -47,7 +46,7 @@ public record Row(
     static final long KEPT_SECONDS = 3600;
 
     static Row blank(long id, Use use) {
-        return new Row(id, use, false, NO_NAME, QueryBook.ANY_FEED, StandingQuery.NO_TIME, null, false, 0);
+        return new Row(id, use, false, NO_NAME, QueryBook.ANY_FEED, StandingQuery.NO_TIME, LastChanges.NONE, false, 0);
     }
 
     /** What an id's queries imply. Most ids have had one, which stands, and then no row is stored. */
@@ -80,32 +79,30 @@ public record Row(
     }
 
     Row with(Use next) {
-        return new Row(id, next, firstForgotten, fingerprint, feed, asOf, sequence, ended, keptUntil);
+        return new Row(id, next, firstForgotten, fingerprint, feed, asOf, lasts, ended, keptUntil);
     }
 
     Row forgettingFirst() {
-        return new Row(id, use, true, fingerprint, feed, asOf, sequence, ended, keptUntil);
+        return new Row(id, use, true, fingerprint, feed, asOf, lasts, ended, keptUntil);
     }
 
     /** A plain number leaves the name that the id has. */
     Row named(long other) {
-        return other == NO_NAME
-                ? this
-                : new Row(id, use, firstForgotten, other, feed, asOf, sequence, ended, keptUntil);
+        return other == NO_NAME ? this : new Row(id, use, firstForgotten, other, feed, asOf, lasts, ended, keptUntil);
     }
 
-    Row at(String itsFeed, long time, @Nullable Sequence inQueue, boolean isEnd) {
-        return new Row(id, use, firstForgotten, fingerprint, itsFeed, time, inQueue, isEnd, keptUntil);
+    Row at(String itsFeed, long time, LastChanges ofTheTime, boolean isEnd) {
+        return new Row(id, use, firstForgotten, fingerprint, itsFeed, time, ofTheTime, isEnd, keptUntil);
     }
 
     /** An end with no time counts as one at the row's time. */
     Row ending() {
-        return at(feed, asOf, sequence, true);
+        return at(feed, asOf, lasts, true);
     }
 
     /** For an hour after both that second and its own time. */
     Row keptAfter(long second) {
         long until = Math.max(second, TimeUnit.NANOSECONDS.toSeconds(asOf)) + KEPT_SECONDS;
-        return new Row(id, use, firstForgotten, fingerprint, feed, asOf, sequence, ended, Math.max(keptUntil, until));
+        return new Row(id, use, firstForgotten, fingerprint, feed, asOf, lasts, ended, Math.max(keptUntil, until));
     }
 }

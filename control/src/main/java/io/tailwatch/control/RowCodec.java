@@ -32,6 +32,7 @@ final class RowCodec {
     private int feed;
     private long partition;
     private long offset;
+    private LastChanges lasts = LastChanges.NONE;
 
     RowCodec(byte[] bytes) {
         in = new ByteReader(bytes);
@@ -47,13 +48,13 @@ final class RowCodec {
         long asOf = 0;
         Sequence before = new Sequence(0, 0);
         for (Row row : rows) {
-            Sequence sequence = row.sequence();
+            List<LastChanges.Last> lasts = row.lasts().all();
             out.unsigned(row.use().ordinal()
                             | (row.firstForgotten() ? FIRST_FORGOTTEN : 0)
                             | (row.ended() ? ENDED : 0)
                             | (row.fingerprint() == Row.NO_NAME ? 0 : NAMED)
                             | (row.hasTime() ? TIMED : 0)
-                            | (sequence == null ? 0 : SEQUENCED))
+                            | (lasts.isEmpty() ? 0 : SEQUENCED))
                     .signed(row.id() - id)
                     .signed(row.keptUntil() - keptUntil);
             id = row.id();
@@ -69,8 +70,14 @@ final class RowCodec {
                     feeds.add(row.feed());
                 }
             }
-            if (sequence != null) {
-                out.signed(sequence.partition() - before.partition()).signed(sequence.offset() - before.offset());
+            if (!lasts.isEmpty()) {
+                out.unsigned(lasts.size());
+            }
+            for (LastChanges.Last last : lasts) {
+                Sequence sequence = last.sequence();
+                out.signed(sequence.partition() - before.partition())
+                        .signed(sequence.offset() - before.offset())
+                        .unsigned(last.isEnd() ? 1 : 0);
                 before = sequence;
             }
         }
@@ -103,9 +110,11 @@ final class RowCodec {
             asOf += in.signed();
             feed = in.unsignedInt();
         }
-        if ((flags & SEQUENCED) != 0) {
+        lasts = LastChanges.NONE;
+        for (int left = (flags & SEQUENCED) == 0 ? 0 : in.unsignedInt(); left > 0; left--) {
             partition += in.signed();
             offset += in.signed();
+            lasts = lasts.with(new Sequence(partition, offset), in.unsigned() == 1);
         }
         return true;
     }
@@ -123,7 +132,7 @@ final class RowCodec {
                 fingerprint,
                 isTimed ? feeds().get(feed) : QueryBook.ANY_FEED,
                 isTimed ? asOf : StandingQuery.NO_TIME,
-                (flags & SEQUENCED) == 0 ? null : new Sequence(partition, offset),
+                lasts,
                 (flags & ENDED) != 0,
                 keptUntil);
     }

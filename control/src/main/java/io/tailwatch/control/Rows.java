@@ -66,7 +66,7 @@ record Rows(boolean areKept, long now, long sweptAt, Restored restored, RowTable
                 && row.asOf() <= asOf);
         all.add(Row.blank(id, Row.Use.OTHER)
                 .named(fingerprint)
-                .at(feed, asOf, null, true)
+                .at(feed, asOf, LastChanges.NONE, true)
                 .keptAfter(now));
         return with(ids.with(id, all));
     }

@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderedChangesTest {
     private static final long NOW = 1_800_000_000;
@@ -125,15 +124,38 @@ class OrderedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/queries/tie-of-two-partitions-goes-by-arrival.md",
-            withExceptions = AssertionError.class)
     void aStartFollowsItsOwnPartitionsEndThoughAnotherPartitionsStartCameFirst() {
         log.change(NOW, start("ride", "1", NOW).at(new Sequence(0, 1)));
         log.change(NOW, end("ride", NOW).at(new Sequence(1, 1)));
         log.change(NOW, start("ride", "2", NOW).at(new Sequence(1, 2)));
 
         assertThat(Rides.standing(log, RIDE)).isPresent();
+    }
+
+    @Test
+    void aRideOfOneTimeStandsUnlessSomePartitionsLastChangeIsAnEndAndNoCopyChangesThat() {
+        Random random = new Random(3);
+        for (int ride = 0; ride < 500; ride++) {
+            List<Change> written = new ArrayList<>();
+            boolean[] endsLast = new boolean[3];
+            for (int offset = 0; offset < 6; offset++) {
+                int partition = random.nextInt(endsLast.length);
+                endsLast[partition] = random.nextInt(3) == 0;
+                Change change =
+                        endsLast[partition] ? end("" + ride, NOW) : start("" + ride, "" + random.nextInt(2), NOW);
+                written.add(change.at(new Sequence(partition, offset)));
+            }
+            Collections.shuffle(written, random);
+            log.change(NOW, written.toArray(Change[]::new));
+            Optional<StandingQuery> standing = Rides.standing(log, ride);
+            assertThat(standing.isEmpty()).isEqualTo(endsLast[0] || endsLast[1] || endsLast[2]);
+
+            log.state = log.restored().state;
+            for (Change again : written) {
+                log.change(NOW, again);
+                assertThat(Rides.standing(log, ride)).isEqualTo(standing);
+            }
+        }
     }
 
     @Test

@@ -27,9 +27,12 @@ class RowTableTest {
                 : row.at(
                         "feed " + random.nextInt(3),
                         random.nextLong(Long.MAX_VALUE),
-                        random.nextBoolean()
-                                ? null
-                                : new Sequence(random.nextLong(Long.MAX_VALUE), random.nextLong(Long.MAX_VALUE)),
+                        LastChanges.of(
+                                random.nextBoolean()
+                                        ? null
+                                        : new Sequence(
+                                                random.nextLong(Long.MAX_VALUE), random.nextLong(Long.MAX_VALUE)),
+                                random.nextBoolean()),
                         random.nextBoolean());
         return (random.nextBoolean() ? row : row.forgettingFirst()).keptAfter(random.nextInt(1000));
     }
