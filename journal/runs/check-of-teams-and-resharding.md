@@ -35,6 +35,7 @@ No run lost an accepted position, counted a refused one, or gave a wrong result 
 | Two replicas of an old shard cut off for 22 s from the cut | 3 to 5 | 9d1d32ff | 234,421 | 102,801 | 3 |
 | All killed at the cut with one disk lost, and again 270 ticks later | 5 to 7 | 9d1d32ff | 336,576 | 162,810 | 3 |
 | All killed during the copy, and again at the cut | 3 to 5 | 6b6b1092 | 199,921 | 74,046 | 3 |
+| The same, after the fix of note 3 | 3 to 5 | eb5910f8 | 288,518 | 101,753 | |
 | 59 pauses and cuts of leaders, of 80 to 900 ms, around a close | 5 | 98620e99 | 122,879 | 67,072 | |
 | 59 of them, with ticks of 1 s | 3 | 9d1d32ff | 70,459 | 43,471 | |
 | 42 of them, with ticks of 1 s | 5 | 6b6b1092 | 51,176 | 41,857 | |
@@ -44,7 +45,7 @@ Every run that reached its cut went on with a kill, and then a restart of all in
 
 1. The checker's sender of `max_age_ms` batches failed, so these two runs had none.
 2. One `exact` event reached its reader 0.25 or 0.30 s after its deadline, where the checker allows 0.25 s. The record cannot say whether the server or the reader waited for a core.
-3. An export of ticks before the cut got a 503 that said where to go on, though most often the old shard was only restarting. The ticks could be read later. Since 1ad34ba6 an export waits 30 s for such a shard.
+3. An export of ticks before the cut got a 503 that said where to go on, though most often the old shard was only restarting. The ticks could be read later. Since 1ad34ba6 an export waits 30 s for such a shard, and in the last run one waited 5.7 s and got its tick.
 4. A resume at a server that had just started, while another was paused, gave some results as `incomplete` with their exact matches. All of those had named vehicles, which the manual allows. The rule now excuses only that.
    The checker also took the new shards' first generation for a renewal, and was corrected.
 5. One stream paused for 3.7 s just after the start, while two clusters shared four cores.
@@ -59,6 +60,7 @@ That does not seem new: five servers on four cores took 27 s at 6b6b1092 and 26 
 - **`watch`** (aebec509 and 9d1d32ff), with TLS. Each of 34 requests was allowed or refused as the manual says.
 - **Partitions and offsets** (9d1d32ff). 200 sets of tied changes were sent in every order, with restarts of all and a lost disk between the steps, and then all again. In 18 sets [the order of arrival decided](../bugs/queries/tie-of-two-partitions-goes-by-arrival.md).
 - **A hot spot.** `bench --scenario wrong-place` with 150,000 vehicles (aebec509) had no fault in 2,500 samples, of which 85 were of riders in the spot.
+  Then 120,000 vehicles were replayed (6b6b1092), with queries for 250 of the 1,393 in the spot. `check` found no fault in 1,500 of their results. The independent brute force was too slow for that fleet.
 
 ## Not checked
 
