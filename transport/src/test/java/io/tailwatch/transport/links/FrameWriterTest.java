@@ -8,7 +8,9 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,9 +30,9 @@ class FrameWriterTest {
                     .connectHandler(socket -> socket.handler(bytes -> received.addAndGet(bytes.length())))
                     .listen(LocalNetworks.freePort(), "127.0.0.1")
                     .await();
-            var socket = (NetSocketInternal) vertx.createNetClient()
-                    .connect(server.actualPort(), "127.0.0.1")
-                    .await();
+            NetClient client = vertx.createNetClient();
+            var socket = (NetSocketInternal)
+                    client.connect(server.actualPort(), "127.0.0.1").await();
             AtomicLong written = countWrites(socket);
             var writtenAtTheTimer = new CompletableFuture<Long>();
             var loop = socket.channelHandlerContext().executor();
@@ -41,6 +43,9 @@ class FrameWriterTest {
 
             assertThat(writtenAtTheTimer.join()).isLessThan(3L * FrameWriter.TURN_BYTES);
             LocalNetworks.await("the whole frame", () -> received.get() == Frame.HEADER_BYTES + BYTES);
+            // Vert.x closes either once it is garbage.
+            Reference.reachabilityFence(client);
+            Reference.reachabilityFence(server);
         }
     }
 
