@@ -23,5 +23,5 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [check-of-names-and-rides](check-of-names-and-rides.md) | Do names, ordered rides and the first-query rule hold under faults? | No loss or wrong answer was found on real servers |
 | [the-city-with-names](the-city-with-names.md) | What do names cost the city, and do numbers cost more than before? | A third to two thirds more CPU with names, and none with numbers |
 | [teams](teams.md) | What do teams gain and cost on five small servers? | A seventeenth of the loss to pauses, for 22% more CPU |
-| [the-day-on-ten](the-day-on-ten.md) | Do teams and quick elections pay on ten shared machines? | Not on these slow hosts: the day was too much for either build, and three small teams bought nothing |
+| [the-day-on-ten](the-day-on-ten.md) | Do teams and quick elections pay on ten shared machines? | Not on these slow hosts: the day was too much for either build and worse on the new, and three small teams bought nothing |
 | [check-of-teams-and-resharding](check-of-teams-and-resharding.md) | Do the promises hold under faults while teams form, the log is resharded and replicas change? | No loss or wrong answer was found on real servers |

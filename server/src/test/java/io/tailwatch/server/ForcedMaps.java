@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.MapPlan;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
-/** Orders maps that no balancer would. Each gives its number, or nothing if the leader planned one at that moment. */
+/** Orders maps that no balancer would, for the first team. Each gives its number, or nothing if the leader planned one at that moment. */
 final class ForcedMaps {
     private ForcedMaps() {}
 
@@ -29,14 +30,25 @@ final class ForcedMaps {
         return order(control, fromTick, old, owner -> owner == giver ? taker : owner);
     }
 
+    static boolean includes(Control control, int server) {
+        return latest(control).includes(server);
+    }
+
     private static RegionMap latest(Control control) {
         return control.view().clusterState().latestPlan().orElseThrow().map();
     }
 
     private static Optional<Long> order(Control control, long fromTick, RegionMap old, IntUnaryOperator newOwner) {
         int[] owners = Arrays.stream(old.owners()).map(newOwner).toArray();
+        ClusterState state = control.view().clusterState();
+        MapPlan latest = state.latestPlan().orElseThrow();
+        if (latest.map().number() != old.number()) {
+            return Optional.empty();
+        }
         MapPlan plan = new MapPlan(
-                fromTick, new RegionMap(old.number() + 1, old.servers(), old.keys(), old.vehicles(), owners));
+                fromTick,
+                new RegionMap(state.teams().nextNumber(), old.servers(), old.keys(), old.vehicles(), owners),
+                latest.team());
         control.submit(new Command.Plan(plan, false)).exceptionally(_ -> null).join();
         return control.view().clusterState().plans().contains(plan)
                 ? Optional.of(plan.map().number())

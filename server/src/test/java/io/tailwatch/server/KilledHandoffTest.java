@@ -47,6 +47,7 @@ class KilledHandoffTest {
     private static final long SEED = Long.getLong("tailwatch.handoff.seed", 1);
     private static final int TICKS_PER_MAP = 3;
     private static final int MOST_TRIES = 10;
+    private static final int MOST_DRAWS = 100;
     private static final Schedule SCHEDULE = Schedule.WALL;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -88,16 +89,16 @@ class KilledHandoffTest {
 
     private void killAndRestart(Victim role, Operator operator) throws IOException, InterruptedException {
         int victim = random.nextInt(SERVERS);
-        int other = (victim + 1 + random.nextInt(SERVERS - 1)) % SERVERS;
+        int other = anyBut(victim);
         force(other, "rotate %d");
-        String order = switch (role) {
-            case OLD_OWNER -> "give %d " + victim + " " + other;
-            case NEW_OWNER -> "give %d " + other + " " + victim;
-            case BOTH -> "rotate %d";
-        };
         // The leader's own map may get in first, or the giver may have nothing until the next rotation.
-        for (int tries = 1; !(force(other, order) && isSeenInHandoff(victim)); tries++) {
+        for (int tries = 1; !(force(other, order(role, victim, other)) && isSeenInHandoff(victim)); tries++) {
             assertThat(tries).as("tries to catch a handoff").isLessThan(MOST_TRIES);
+            // Either may have left the map, for another team or to drain.
+            for (int draws = 0; draws < MOST_DRAWS && !ask(other, "includes " + victim + " " + other); draws++) {
+                victim = random.nextInt(SERVERS);
+                other = anyBut(victim);
+            }
             force(other, "rotate %d");
         }
         kill(victim);
@@ -108,6 +109,18 @@ class KilledHandoffTest {
             sleepUntil(SCHEDULE.closeMillis(lastMapTick) + SCHEDULE.tickMillis() / 2);
             force(other, "rotate %d");
         }
+    }
+
+    private int anyBut(int server) {
+        return (server + 1 + random.nextInt(SERVERS - 1)) % SERVERS;
+    }
+
+    private static String order(Victim role, int victim, int other) {
+        return switch (role) {
+            case OLD_OWNER -> "give %d " + victim + " " + other;
+            case NEW_OWNER -> "give %d " + other + " " + victim;
+            case BOTH -> "rotate %d";
+        };
     }
 
     /** Orders a map that starts three ticks after the last, and returns before its paths have all been fetched. */

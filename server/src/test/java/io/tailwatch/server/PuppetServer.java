@@ -35,6 +35,9 @@ final class PuppetServer {
             case "give" ->
                 ForcedMaps.give(server.core().control(), numbers[0], (int) numbers[1], (int) numbers[2])
                         .isPresent();
+            case "includes" ->
+                Arrays.stream(numbers)
+                        .allMatch(id -> ForcedMaps.includes(server.core().control(), (int) id));
             case "await-handoff" -> awaitHandoff(server, numbers[0], numbers[1]);
             default -> throw new IllegalArgumentException(words[0]);
         };

@@ -10,7 +10,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,9 +42,9 @@ class FrameWriterTest {
 
             assertThat(writtenAtTheTimer.join()).isLessThan(3L * FrameWriter.TURN_BYTES);
             LocalNetworks.await("the whole frame", () -> received.get() == Frame.HEADER_BYTES + BYTES);
-            // Vert.x closes either once it is garbage.
-            Reference.reachabilityFence(client);
-            Reference.reachabilityFence(server);
+            // This also keeps them until now: Vert.x closes what is garbage.
+            client.close().await();
+            server.close().await();
         }
     }
 
