@@ -19,6 +19,27 @@ About 35 pauses of 30 ms to 2 s fill the rest. The load is the everyday city on 
 
 Of the twelve late ticks, none had `seal` as its longest step.
 
+## With teams, against 0.6.0
+
+Three pairs in turn on new seeds, with 215 ticks after 70. Each build had its own `bench` and client. All 36 samples equalled the oracle, and no stream had a gap.
+
+```sh
+benchmarks/scorecard bad-hour --launcher BUILD/tailwatch --load-launcher BUILD/tailwatch --warmup 70 --ticks 215 -- --seed 9201 --samples 6
+```
+
+| Seed | Build | On time | Saved | p50, ms | Cores | Ticks' worth lost to the crash | To restarts | To pauses | To stolen time |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 9201 | 16a7ad5a | 99.11% | 99.984% | 276 | 6.9 | 0.04 | 0 | 0.73 | 1.14 |
+| | b0cfb522 | 99.48% | 99.986% | 408 | 9.4 | 0 | 0.35 | 0.52 | 0.26 |
+| 9202 | 16a7ad5a | 99.15% | 99.987% | 274 | 7.0 | 0.93 | 0.17 | 0.73 | Left out |
+| | b0cfb522 | 99.956% | 100% | 436 | 10.0 | 0 | 0.09 | 0 | Left out |
+| 9203 | 16a7ad5a | 99.71% | 99.993% | 274 | 6.8 | 0.23 | 0 | 0.41 | 0 |
+| | b0cfb522 | 99.985% | 100% | 393 | 9.4 | 0 | 0 | 0.03 | 0 |
+
+The goal of 99.99% is missed in all three. No crash cost a result, for 37% more CPU. Every run began with teams of three and two, and had merged by its end. With seed 9201 they merged, formed and merged again.
+
+Each run left out two to four faults for want of time, and with seed 9201 the new build left out a pause of 1.15 s that the old one had. The host withheld 105 core-seconds from the old build's run of 9202, and under 9 from each of the others.
+
 ## Is a crash dearer than in 0.6.0?
 
 [One pair of runs](the-city-with-names.md#a-killed-server) with different victims had 0.71 against 0.31. Here the same servers crash at the same moments of a tick, with seed 7351 and one team. One run each.
