@@ -24,5 +24,12 @@
       <artifactId>tailwatch-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-transport</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

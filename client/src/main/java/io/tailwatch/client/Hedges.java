@@ -29,12 +29,20 @@ final class Hedges {
     /** A server that still runs this long after it got positions has passed them on. */
     private static final long ROUND_NANOS = Duration.ofMillis(130).toNanos();
 
-    /** Copies add at most one part in so many to the load, over about as many ticks. So they cannot feed an overload. */
-    private static final int PARTS = 8;
+    /** Copies add at most one part in so many to the load, so they cannot feed an overload. With mobile delay a fortieth is due for one. */
+    static final int PARTS = 32;
+
+    /** Credit is kept for about so many ticks. One part in as many of a tick's bytes is reserved for servers that have fallen silent. */
+    private static final int KEPT_TICKS = 16;
 
     private final LongSupplier nanos;
     private long newestTick;
+    private long tickBytes;
+
+    /** Every byte that is sent earns one, and a byte of a copy takes {@link #PARTS}. */
     private long creditBytes;
+
+    private long reservedBytes;
 
     Hedges(LongSupplier nanos) {
         this.nanos = nanos;
@@ -60,7 +68,7 @@ final class Hedges {
                     return false;
                 }
                 over = true;
-                return !server.hasAnsweredSince(sentNanos + ROUND_NANOS) && spend(call);
+                return !server.hasAnsweredSince(sentNanos + ROUND_NANOS) && spend(call, !server.hasAnsweredSince(nanos.getAsLong() - ROUND_NANOS));
             }
         };
     }
@@ -68,16 +76,19 @@ final class Hedges {
     private synchronized void earn(Call call) {
         if (call.tick() > newestTick) {
             newestTick = call.tick();
-            creditBytes -= Math.max(0, creditBytes) / PARTS;
+            creditBytes -= Math.max(0, creditBytes) / KEPT_TICKS;
+            reservedBytes = tickBytes * PARTS / KEPT_TICKS;
+            tickBytes = 0;
         }
-        creditBytes += call.body().length / PARTS;
+        tickBytes += call.body().length;
+        creditBytes += call.body().length;
     }
 
-    private synchronized boolean spend(Call call) {
-        if (creditBytes <= 0) {
+    private synchronized boolean spend(Call call, boolean isSilent) {
+        if (creditBytes <= (isSilent ? 0 : reservedBytes)) {
             return false;
         }
-        creditBytes -= call.body().length;
+        creditBytes -= (long) PARTS * call.body().length;
         return true;
     }
 }

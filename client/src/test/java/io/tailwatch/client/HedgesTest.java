@@ -50,7 +50,7 @@ class HedgesTest {
     }
 
     @Test
-    void aSenderThatTurnsLateSoonAddsOnlyAnEighth() {
+    void aSenderThatTurnsLateSoonAddsOnlyItsBudget() {
         for (int tick = 0; tick < 1000; tick++) {
             var unused = hedges.of(call(tick), OptionalLong.empty());
         }
@@ -60,7 +60,23 @@ class HedgesTest {
             copies += hedges.of(call(tick), CLOSE).claim(server, now.get()) ? 1 : 0;
         }
 
-        assertThat(copies).isBetween(5, 80 / 8 + 2);
+        assertThat(copies).isBetween(2, 80 / Hedges.PARTS + 2);
+    }
+
+    @Test
+    void copiesOfWhatWorkingServersHoldLeaveCreditForOneThatFallsSilent() {
+        Endpoint silent = new Endpoint(URI.create("http://127.0.0.1:2"), 2, now::get);
+        now.set(1490 * MILLI);
+        server.answered();
+        int copies = 0;
+        for (int request = 0; request < 100 * 1000; request++) {
+            copies += hedges.of(call(request / 1000), CLOSE).claim(server, now.get()) ? 1 : 0;
+        }
+
+        assertThat(copies).isBetween(2500, 100 * 1000 / Hedges.PARTS);
+        for (int request = 0; request < 50; request++) {
+            assertThat(hedges.of(call(99), CLOSE).claim(silent, now.get())).isTrue();
+        }
     }
 
     /** It tries tick after tick, since a busy machine may pass a close before it has sent the request. */

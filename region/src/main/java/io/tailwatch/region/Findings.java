@@ -34,11 +34,15 @@ final class Findings {
     /** By the query's index in the search. */
     private final BitSet found = new BitSet();
 
+    private final BitSet missingOfShare;
+
     private Consumer<ResultRun> outlet = _ -> {};
     private boolean closed;
 
-    Findings(long tick) {
+    /** @param share the indexes of the queries in the team's own share */
+    Findings(long tick, BitSet share) {
         this.tick = tick;
+        missingOfShare = share;
     }
 
     /** It gets those that are here already too. */
@@ -50,6 +54,7 @@ final class Findings {
     synchronized void add(Batch batch) {
         if (!closed && !batch.indexes.isEmpty()) {
             batch.indexes.forEach(found::set);
+            batch.indexes.forEach(missingOfShare::clear);
             runs.add(batch.run);
             outlet.accept(batch.run);
         }
@@ -58,6 +63,10 @@ final class Findings {
     /** What steps that are still under way find is dropped. */
     synchronized void close() {
         closed = true;
+    }
+
+    synchronized boolean hasShare() {
+        return missingOfShare.isEmpty();
     }
 
     synchronized BitSet indexes() {

@@ -106,11 +106,15 @@ public final class TickSearch {
         queries = ranked.queries();
         ranks = ranked.marks();
         int own = 0;
-        for (int rank : ranks) {
-            own += rank == Survey.SKIPPED ? 0 : 1;
+        BitSet share = new BitSet(ranks.length);
+        for (int index = 0; index < ranks.length; index++) {
+            if (ranks[index] != Survey.SKIPPED) {
+                own++;
+                share.set(index, !WorkQueue.isSpare(ranks[index]));
+            }
         }
         size = own;
-        findings = new Findings(here.tick);
+        findings = new Findings(here.tick, share);
     }
 
     static int rankOf(LocalQuery local, Scope here) {
@@ -275,6 +279,11 @@ public final class TickSearch {
     /** Whether every query has its result. */
     public boolean complete() {
         return findings.indexes().cardinality() == size;
+    }
+
+    /** Whether every query of its team's {@link OwnShare} has. */
+    public boolean hasShare() {
+        return findings.hasShare();
     }
 
     /** Whether its region has every position and query that the tick needs. Only then is a rider whom it does not find not there. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkQueue {
     static final int FIRST_COSTLY_RANK = 2;
 
+    /** The tiers of other teams' shares begin here, after all of this team's. See {@link OwnShare}. */
+    static final int SPARE_TIER = 64;
+
     /** Merging replies finishes queries that are paid for already. */
     private static final int MERGING = -1;
 
@@ -46,6 +49,7 @@ public final class WorkQueue {
     private boolean longestFirst;
     private boolean hadCostly;
     private volatile boolean firstTierOnly;
+    private volatile boolean ownShareOnly;
     private volatile boolean shed;
     private volatile boolean over;
 
@@ -68,6 +72,10 @@ public final class WorkQueue {
     /** The same rank, behind all of the lower tiers of {@link FairShares}. */
     static int inTier(int tier, int rank) {
         return tier * RANKS_PER_TIER + rank;
+    }
+
+    static boolean isSpare(int rank) {
+        return rank >= inTier(SPARE_TIER, 0);
     }
 
     static boolean isWarmAndOrdinary(int rank) {
@@ -122,10 +130,15 @@ public final class WorkQueue {
         firstTierOnly = true;
     }
 
+    /** The same for all of other teams' shares. */
+    public void endSpareTiers() {
+        ownShareOnly = true;
+    }
+
     /** A step asks this before it does its work, and leaves it undone if so. */
     boolean sheds(int rank) {
-        boolean sheds = firstTierOnly && rank >= RANKS_PER_TIER;
-        if (sheds) {
+        boolean sheds = (firstTierOnly && rank / RANKS_PER_TIER % SPARE_TIER > 0) || (ownShareOnly && isSpare(rank));
+        if (sheds && !isSpare(rank)) {
             shed = true;
         }
         return sheds;
@@ -140,6 +153,7 @@ public final class WorkQueue {
         return over;
     }
 
+    /** Of its team's own share. */
     public boolean hasShed() {
         return shed;
     }

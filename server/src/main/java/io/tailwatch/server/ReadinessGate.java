@@ -1,5 +1,7 @@
 package io.tailwatch.server;
 
+import io.tailwatch.control.steering.TeamCover;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.log.lease.TickClock;
 import java.time.Duration;
@@ -7,7 +9,7 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps a restarted server unready until it has a region again. Whoever restarts servers in turn waits for readiness, and
+ * Keeps a restarted server unready until it has a region again, and its team could cover the others. Whoever restarts servers in turn waits for readiness, and
  * would otherwise pile the city on those that are yet to restart. Thread-safe.
  */
 final class ReadinessGate {
@@ -15,12 +17,14 @@ final class ReadinessGate {
     static final Duration LONGEST = Duration.ofSeconds(45);
 
     private final int self;
+    private final Liveness liveness;
     private final TickClock clock;
     private final LongSupplier nanos;
     private OptionalLong caughtUpNanos = OptionalLong.empty();
     private volatile boolean over;
 
-    ReadinessGate(int self, TickClock clock, LongSupplier nanos) {
+    ReadinessGate(int self, Liveness liveness, TickClock clock, LongSupplier nanos) {
+        this.liveness = liveness;
         this.self = self;
         this.clock = clock;
         this.nanos = nanos;
@@ -33,11 +37,16 @@ final class ReadinessGate {
         if (caughtUpNanos.isEmpty()) {
             caughtUpNanos = OptionalLong.of(nanos.getAsLong());
         }
-        over = over || hasRegion(state) || nanos.getAsLong() - caughtUpNanos.getAsLong() >= LONGEST.toNanos();
+        over = over || (hasRegion(state) && !leansOnAnotherTeam(state)) || nanos.getAsLong() - caughtUpNanos.getAsLong() >= LONGEST.toNanos();
     }
 
     boolean isOver() {
         return over;
+    }
+
+    private boolean leansOnAnotherTeam(ClusterState state) {
+        var cover = new TeamCover(state, liveness, clock.closed());
+        return cover.covers(self) && !cover.isInASteadyTeam(self);
     }
 
     /** A state that is behind the ticks may be from before the restart. */

@@ -22,7 +22,7 @@ class ReadinessGateTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final SteppedNetwork network = new SteppedNetwork(time, 3);
     private final TickClock clock = new TickClock(Schedule.WALL, network.ends.getFirst());
-    private final ReadinessGate readinessGate = new ReadinessGate(0, clock, time::nanos);
+    private final ReadinessGate readinessGate = new ReadinessGate(0, network.ends.getFirst(), clock, time::nanos);
 
     private ClusterState state(long fixedThrough, MapPlan... plans) {
         return new ClusterState(

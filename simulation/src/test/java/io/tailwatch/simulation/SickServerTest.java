@@ -148,9 +148,6 @@ class SickServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/failover/lossy-server-keeps-its-work.md",
-            withExceptions = AssertionError.class)
     void alsoIfItKeepsPausingForAMoment() {
         requireALossyServerToDrain(true);
     }

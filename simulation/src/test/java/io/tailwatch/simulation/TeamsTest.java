@@ -1,5 +1,7 @@
 package io.tailwatch.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tailwatch.simulation.cluster.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
@@ -89,6 +91,35 @@ class TeamsTest {
                     .allMatch(event -> event.atMs() <= Schedule.WALL.deadlineMillis(event.id()))
                     .noneMatch(event -> event.data().contains("stale"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void coldServersRestartInTurnAtNoCostAndKeepTheirRegions(int servers) {
+        AtomicLong from = new AtomicLong();
+        Simulation.Outcome outcome = pass(servers, servers, 2, 0, (crew, injector) -> {
+            TeamFaults.awaitTeams(crew, 2);
+            crew.world.run(15_000);
+            from.set(crew.tick());
+            List<List<Integer>> before = teams(crew);
+            for (SimulatedServer server : crew.cluster.servers()) {
+                SimulatedServer.Running old = server.running();
+                injector.inject(Fault.STOP, server, 1);
+                assertThat(crew.world.runUntil(() -> !old.jvm().isAlive(), 6000)).isTrue();
+                server.host.overload = 800;
+                crew.world.after(6000, () -> server.host.overload = 1);
+                assertThat(crew.world.runUntil(
+                                () -> server.running() != null && server.running().core().isHome(), 30_000))
+                        .isTrue();
+                assertThat(server.host.overload).as("it is not ready while cold").isEqualTo(1);
+                assertThat(teams(crew)).isEqualTo(before);
+            }
+        });
+
+        assertThat(outcome.all(Event.Received.class))
+                .filteredOn(event -> event.id() >= from.get())
+                .isNotEmpty()
+                .noneMatch(event -> event.data().contains("incomplete"));
     }
 
     @Test

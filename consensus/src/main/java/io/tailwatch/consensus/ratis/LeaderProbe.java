@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Liveness;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -14,6 +15,12 @@ final class LeaderProbe {
     /** Longer than most collections. The cores are free to answer, since every search waits for the entry. */
     static final int PATIENCE_MILLIS = 80;
 
+    /** With {@link FalseAlarms} of a second and of a third leader. The failure detector then takes about as long. */
+    private static final int MOST_DOUBLINGS = 2;
+
+    /** From a verdict until a successor serves. */
+    static final int ELECTION_MILLIS = 100;
+
     /** Time in which this process did not run says nothing of the leader. */
     static final int LONGEST_STEP_MILLIS = 25;
 
@@ -23,8 +30,9 @@ final class LeaderProbe {
     static final int VERDICTS_TOGETHER = 3;
 
     private final Liveness liveness;
-    private final IntFunction<? extends Future<?>> ask;
-    private Future<?> answer = CompletableFuture.completedFuture(null);
+    private final FalseAlarms falseAlarms;
+    private final IntFunction<? extends CompletableFuture<?>> ask;
+    private CompletableFuture<?> answer = CompletableFuture.completedFuture(null);
     private long askedTerm = -1;
     private long askedAt;
     private long reviewedAt;
@@ -32,7 +40,8 @@ final class LeaderProbe {
     private boolean judged;
     private long nextVerdictAt = Long.MIN_VALUE;
 
-    LeaderProbe(Liveness liveness, IntFunction<? extends Future<?>> ask) {
+    LeaderProbe(Liveness liveness, IntFunction<? extends CompletableFuture<?>> ask) {
+        falseAlarms = new FalseAlarms(liveness);
         this.liveness = liveness;
         this.ask = ask;
     }
@@ -50,14 +59,25 @@ final class LeaderProbe {
         } else {
             waitedMillis += Math.min(step, LONGEST_STEP_MILLIS);
         }
-        boolean stalled = waitedMillis >= PATIENCE_MILLIS + 2 * liveness.roundTripMillis(leader)
-                || (liveness.isQuiet(leader) && heardAt <= now - PATIENCE_MILLIS);
+        long patience = PATIENCE_MILLIS << Math.clamp(falseAlarms.leaders() - 1, 0, MOST_DOUBLINGS);
+        boolean stalled = waitedMillis >= patience + 2 * liveness.roundTripMillis(leader)
+                || (liveness.isQuiet(leader) && heardAt <= now - patience);
         // One stall is one verdict, however often the other voters are slow to agree.
         if (stalled && !judged && now >= nextVerdictAt) {
             judged = true;
             nextVerdictAt = Math.max(nextVerdictAt, now - (VERDICTS_TOGETHER - 1L) * VERDICT_EVERY_MILLIS)
                     + VERDICT_EVERY_MILLIS;
+            watchForFalseAlarm(leader);
         }
         return judged;
+    }
+
+    private void watchForFalseAlarm(int leader) {
+        long succeededAt = liveness.nowMillis() + ELECTION_MILLIS;
+        Futures.ifSucceeds(answer, _ -> {
+            if (liveness.nowMillis() <= succeededAt) {
+                falseAlarms.note(leader);
+            }
+        });
     }
 }

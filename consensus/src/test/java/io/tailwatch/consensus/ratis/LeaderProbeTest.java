@@ -1,5 +1,10 @@
 package io.tailwatch.consensus.ratis;
 
+import io.tailwatch.transport.Liveness;
+import java.time.Duration;
+import java.time.Instant;
+import io.tailwatch.transport.detector.SteppedNetwork;
+import io.tailwatch.testkit.SimulatedTime;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +74,31 @@ class LeaderProbeTest {
     void aLongStallCountsOnce() {
         assertThat(LongStream.rangeClosed(1, 9).map(second -> firstVerdict(1, 1000 * second)))
                 .allMatch(at -> at >= 0);
+    }
+
+    @Test
+    void falseAlarmsAboutSeveralLeadersMakeEveryFollowerMorePatientForAMinute() {
+        var time = new SimulatedTime(1, Instant.EPOCH);
+        var network = new SteppedNetwork(time, 5);
+        List<Long> waits = new ArrayList<>();
+        for (int leader : new int[] {1, 1, 2, 3, 4}) {
+            waits.add(waitForAStallThatEndsAtOnce(network.ends.get(waits.size()), leader));
+        }
+        time.advance(Duration.ofMillis(FalseAlarms.KEPT_MILLIS));
+        waits.add(waitForAStallThatEndsAtOnce(network.ends.getFirst(), 1));
+
+        assertThat(waits).containsExactly(80L, 80L, 80L, 160L, 320L, 80L);
+    }
+
+    private static long waitForAStallThatEndsAtOnce(Liveness follower, int leader) {
+        var answer = new CompletableFuture<Void>();
+        var own = new LeaderProbe(follower, _ -> answer);
+        long waited = LongStream.iterate(0, now -> now + STEP)
+                .filter(now -> own.findsStalled(leader, 1, 0, now))
+                .findFirst()
+                .orElseThrow();
+        answer.complete(null);
+        return waited;
     }
 
     /** Enough of its heartbeats get through that neither the failure detector nor Ratis would replace it. */

@@ -66,6 +66,14 @@ final class Fitness {
                 && !state.membership().retiring().contains(server);
     }
 
+    boolean stays(ClusterState state, int server, Duration patience) {
+        return !isGone(server, patience) && isWilling(state, server);
+    }
+
+    boolean isWell(ClusterState state, int server) {
+        return liveness.isUp(server) && isWilling(state, server);
+    }
+
     boolean isGone(int server, Duration patience) {
         return isLost(server)
                 && (liveness.hasEnded(server)

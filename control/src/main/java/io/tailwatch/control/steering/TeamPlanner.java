@@ -36,13 +36,14 @@ final class TeamPlanner {
     /** After any team's servers have changed, before a team gives one up. So two teams are seldom loading at once. */
     private static final int TICKS_TO_SETTLE = 2;
 
-    /** A merge loads nothing, so it needs only the time to reach every server. */
+    /** A merge loads nothing, so in haste it needs only the time to reach every server. Otherwise the pauses first warm its queries. */
     private static final int MERGE_LEAD_TICKS = 2;
 
     private final Liveness liveness;
     private final TickClock clock;
     private final Fitness fitness;
     private final TeamRule rule;
+    private final TeamWaits waits;
     private final Function<Fitness, MapPlanner> newPlanner;
     private final Map<Integer, MapPlanner> planners = new HashMap<>();
 
@@ -56,6 +57,7 @@ final class TeamPlanner {
         this.newPlanner = newPlanner;
         fitness = new Fitness(liveness);
         rule = new TeamRule(liveness, fitness, roomShare);
+        waits = new TeamWaits(fitness, rule);
         planners.put(0, newPlanner.apply(fitness));
     }
 
@@ -106,13 +108,16 @@ final class TeamPlanner {
         List<List<Integer>> lineup = rule.wanted() == 1 ? List.of() : rule.lineup(state);
         boolean hasBegun = Arrays.stream(up)
                 .anyMatch(server -> Progress.of(liveness, server).hasBegun());
+        TeamCover cover = new TeamCover(state, liveness, tick);
+        List<Team> waiting = waits.review(cover);
         List<Turn> turns = IntStream.range(0, teams.size())
+                .filter(index -> !waiting.contains(teams.get(index)))
                 .mapToObj(index -> new Turn(
                         state,
                         teams.get(index),
                         tick,
                         allotted(state, teams, index, lineup, tick),
-                        patience(teams, teams.get(index), tick),
+                        patience(cover, teams.get(index)),
                         hasBegun))
                 .toList();
         return firstOf(turns, turn -> end(turns, turn))
@@ -157,7 +162,7 @@ final class TeamPlanner {
         List<Integer> wanted = lineup.get(index);
         boolean givesUp = rule.allowsMoves()
                 && tick >= changedTick + TICKS_TO_SETTLE
-                && teams.stream().flatMap(team -> team.servers().stream()).allMatch(server -> isWell(state, server))
+                && teams.stream().flatMap(team -> team.servers().stream()).allMatch(server -> fitness.isWell(state, server))
                 && own.stream().anyMatch(wanted::contains)
                 && IntStream.range(0, index)
                         .allMatch(earlier -> lineup.get(earlier)
@@ -178,22 +183,9 @@ final class TeamPlanner {
                 .noneMatch(index -> index != forIndex && teams.get(index).uses(server, tick));
     }
 
-    private boolean isWell(ClusterState state, int server) {
-        return liveness.isUp(server) && fitness.isWilling(state, server);
-    }
-
-    private Duration patience(List<Team> teams, Team team, long tick) {
-        boolean covered = rule.wanted() >= teams.size()
-                && teams.stream().anyMatch(other -> other.id() != team.id() && keepsUp(other, tick));
+    private Duration patience(TeamCover cover, Team team) {
+        boolean covered = rule.wanted() >= cover.state().teams().staying().size() && cover.covers(team);
         return covered ? Fitness.COVERED_INHERIT_AFTER : Fitness.INHERIT_AFTER;
-    }
-
-    private boolean keepsUp(Team team, long tick) {
-        return team.hasBegunBy(tick - TICKS_TO_SETTLE)
-                && Arrays.stream(team.planFor(tick).map().servers()).allMatch(server -> {
-                    Progress progress = Progress.of(liveness, server);
-                    return liveness.isUp(server) && progress.tick() >= tick - 1 && !progress.overloaded();
-                });
     }
 
     /** A team that is left with too few servers to hold the paths ends, if another has more. */
@@ -212,7 +204,7 @@ final class TeamPlanner {
 
     private long serversLeft(Turn turn) {
         return turn.team().servers().stream()
-                .filter(server -> !fitness.isGone(server, turn.patience()) && fitness.isWilling(turn.state(), server))
+                .filter(server -> fitness.stays(turn.state(), server, turn.patience()))
                 .count();
     }
 
@@ -224,8 +216,9 @@ final class TeamPlanner {
                 || !teams.stream().flatMap(team -> team.servers().stream()).allMatch(liveness::isUp)) {
             return Optional.empty();
         }
-        long fromTick =
-                teams.stream().mapToLong(team -> team.latest().fromTick()).reduce(tick + MERGE_LEAD_TICKS, Math::max);
+        long fromTick = teams.stream()
+                .mapToLong(team -> team.latest().fromTick())
+                .reduce(rule.isInHaste() ? tick + MERGE_LEAD_TICKS : Cadence.firstTick(tick), Math::max);
         List<RegionMap> maps = teams.stream().map(team -> team.latest().map()).toList();
         List<CostProfile> profiles = planner(heir.id()).profiles(heir);
         planner(heir.id()).awaitReportsFrom(fromTick);

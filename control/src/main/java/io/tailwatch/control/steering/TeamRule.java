@@ -1,5 +1,6 @@
 package io.tailwatch.control.steering;
 
+import java.util.stream.Stream;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Team;
 import io.tailwatch.transport.Liveness;
@@ -10,12 +11,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides how many teams there should be, once a tick. Every server runs it, so that each can say why, and a new leader goes on where the
  * last left off. journal/teams.md has the runs that set its figures.
  */
 final class TeamRule {
+    private static final Logger LOG = LoggerFactory.getLogger(TeamRule.class);
+
     /** What the smallest team may need, of a tick and of its regions' room. */
     private record Limits(double time, double memory) {}
 
@@ -38,7 +43,7 @@ final class TeamRule {
     /** Ticks that speak for a change count up, and the others down, since a move or the compiler makes some dear. */
     private static final int TICKS_TO_FORM = 10;
 
-    /** While one team has time for every result, a weak one costs none, and most often only lacks a server that is restarting. */
+    /** While every share is found, teams cost no result, and most surges pass. Ticks in which a server is away do not count. */
     private static final int TICKS_TO_MERGE = 60;
 
     private static final int TICKS_TO_MERGE_IN_HASTE = 2;
@@ -60,6 +65,7 @@ final class TeamRule {
     private int wanted = 1;
     private volatile TeamLimit limit = TeamLimit.STARTING;
     private boolean hasTime;
+    private boolean inHaste;
 
     private long reviewedTick = Long.MIN_VALUE;
     private int roomyTicks;
@@ -89,6 +95,16 @@ final class TeamRule {
     /** Whether the wanted teams would all have time and room, once their servers have moved. */
     boolean allowsMoves() {
         return hasTime;
+    }
+
+    /** Whether the last merge that it wanted could not wait. */
+    boolean isInHaste() {
+        return inHaste;
+    }
+
+    /** Whether a team of so many could stay. */
+    boolean hasTimeOn(ClusterState state, int servers) {
+        return servers >= LEAST_SERVERS && leastTimeNeeded(state.teams().staying(), servers).orElse(1) <= TO_STAY.time;
     }
 
     boolean hasRoomOn(long servers) {
@@ -126,6 +142,7 @@ final class TeamRule {
         reviewedTick = tick;
         Optional<TeamLimit> againstWanted = wanted == 1 ? Optional.empty() : objection(state, wanted, TO_STAY);
         hasTime = againstWanted.isEmpty();
+        LOG.debug("RULE tick {} wanted {} {} {} teams {} times {} room {}", tick, wanted, againstWanted, limit, state.teams().staying().stream().map(Team::servers).toList(), state.teams().staying().stream().map(team -> timeNeeded(team, 99).orElse(-1)).toList(), roomShare.getAsDouble());
         if (againstWanted.isPresent()) {
             doubt(state, againstWanted.get(), tick);
             return;
@@ -148,14 +165,16 @@ final class TeamRule {
         }
         limit = wanted > present ? limit : objection;
         List<Team> teams = state.teams().staying();
+        TeamCover cover = new TeamCover(state, liveness, tick);
+        // Teams that are short of time drop their duplicates, so only a share that nobody has time for costs results.
         boolean isUrgent = teams.stream().anyMatch(this::isShort)
-                || teams.stream()
-                                .flatMapToDouble(team -> timeNeeded(team, Integer.MAX_VALUE).stream())
-                                .min()
-                                .orElse(0)
-                        > TO_STAY.time;
+                || (teams.stream().anyMatch(team -> isOverloaded(team.servers().stream()))
+                        && teams.stream().noneMatch(cover::keepsUp));
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
-        tightTicks++;
+        boolean areWell = teams.stream()
+                .flatMap(team -> team.servers().stream())
+                .allMatch(server -> fitness.isWell(state, server));
+        tightTicks += areWell || wanted > present ? 1 : 0;
         boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING;
         boolean givesUpForming = wanted > present && (!mayPass || tightTicks >= TICKS_TO_FORM);
         if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
@@ -165,6 +184,7 @@ final class TeamRule {
                 restTicks = Math.min(MOST_REST_TICKS, 2 * restTicks);
             }
             limit = objection;
+            inHaste = isUrgent;
             want(givesUpForming ? present : 1);
         }
     }
@@ -201,10 +221,7 @@ final class TeamRule {
         if (memoryNeeded(least) > limits.memory || teams.stream().anyMatch(this::isShort)) {
             return Optional.of(TeamLimit.MEMORY);
         }
-        // A team that is loading paths, or has a slow server, says too much.
-        OptionalDouble time = teams.stream()
-                .flatMapToDouble(team -> timeNeeded(team, least).stream())
-                .min();
+        OptionalDouble time = leastTimeNeeded(teams, least);
         if (time.isEmpty()) {
             return Optional.of(TeamLimit.STARTING);
         }
@@ -222,6 +239,19 @@ final class TeamRule {
         return Math.min(1, UNEVEN / (double) servers) / roomShare.getAsDouble();
     }
 
+    /** A team that is loading paths, or has a slow server, says too much. */
+    private OptionalDouble leastTimeNeeded(List<Team> teams, int servers) {
+        return teams.stream()
+                .flatMapToDouble(team -> timeNeeded(team, servers).stream())
+                .min();
+    }
+
+    /** One hot spot may be too much for its region, however idle the others are. */
+    private boolean isOverloaded(Stream<Integer> servers) {
+        return servers.filter(liveness::isUp)
+                .anyMatch(server -> Progress.of(liveness, server).overloaded());
+    }
+
     /** The part of a tick that so many servers would take, by what this team takes. An overloaded one drops work, so it says nothing of more than its own. */
     private OptionalDouble timeNeeded(Team team, int servers) {
         int[] measured = team.planFor(reviewedTick - NEWS_TICKS).map().servers();
@@ -233,10 +263,7 @@ final class TeamRule {
         if (loads.size() < measured.length || !team.hasBegunBy(reviewedTick - NEWS_TICKS)) {
             return OptionalDouble.empty();
         }
-        // One hot spot may be too much for its region, however idle the others are.
-        boolean overloaded = Arrays.stream(measured)
-                .anyMatch(server -> Progress.of(liveness, server).overloaded());
         double sum = loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0;
-        return OptionalDouble.of(overloaded ? 1 : sum / Math.min(servers, loads.size()));
+        return OptionalDouble.of(isOverloaded(Arrays.stream(measured).boxed()) ? 1 : sum / Math.min(servers, loads.size()));
     }
 }

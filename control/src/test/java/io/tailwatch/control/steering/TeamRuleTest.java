@@ -1,5 +1,10 @@
 package io.tailwatch.control.steering;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tailwatch.transport.Drain;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
@@ -18,6 +23,9 @@ class TeamRuleTest {
     private final List<Integer> counts = new ArrayList<>();
     private boolean hasWork = true;
 
+    /** Servers that are up, and do not yet keep up. */
+    private final Set<Integer> cold = new HashSet<>();
+
     private List<List<Integer>> teams() {
         return cluster.clusterState().teams().serversAt(cluster.closedTick());
     }
@@ -28,6 +36,13 @@ class TeamRuleTest {
             for (List<Integer> team : teams()) {
                 var load = new RegionLoad(Math.min(100, all / team.size()), hasWork);
                 team.forEach(server -> load.announce(cluster.network.ends.get(server)));
+                if (all < 100 * team.size()
+                        && team.stream().noneMatch(cluster.network.stalled::contains)
+                        && team.stream().noneMatch(cold::contains)) {
+                    long closed = cluster.closedTick();
+                    byte[] news = new Searched(closed, closed, Searched.STEADY_TICKS).encode();
+                    team.forEach(server -> cluster.network.ends.get(server).announce(Searched.SUBJECT, news));
+                }
             }
             cluster.advance(1000);
             if (counts.isEmpty() || counts.getLast() != teams().size()) {
@@ -76,10 +91,19 @@ class TeamRuleTest {
     }
 
     @Test
-    void teamsMergeWithinSixTicksOnceNoneHasTime() {
+    void teamsMergeWithinSevenTicksOnceNoneHasTimeForItsShare() {
         form();
-        run(6, () -> 250);
+        cluster.progress = _ -> new Progress(cluster.closedTick() + 1, 1, true);
+        run(7, () -> 500);
         assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void teamsThatHaveTimeOnlyForTheirSharesOutlastASurge() {
+        form();
+        run(40, () -> 400);
+        run(40, () -> 100);
+        assertThat(counts).containsExactly(1, 2);
     }
 
     @Test
@@ -96,7 +120,7 @@ class TeamRuleTest {
         form();
         run(50, () -> 180);
         assertThat(teams()).isEqualTo(TWO);
-        run(15, () -> 180);
+        run(18, () -> 180);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -112,18 +136,56 @@ class TeamRuleTest {
         form();
         cluster.roomShare = 1;
         cluster.network.stalled.add(4);
-        run(12, () -> 100);
+        run(TeamWaits.LONGEST_TICKS + 12, () -> 100);
         assertThat(cluster.proposed).anyMatch(Command.EndTeam.class::isInstance);
         assertThat(teams()).containsExactly(List.of(0, 1, 2, 3));
+    }
+
+    @Test
+    void aTeamThatHasTimeWithoutALostServerSoonSharesOutItsRegion() {
+        form();
+        cluster.network.stalled.add(2);
+        run(2, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+        run(1, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1), List.of(3, 4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void aRestartMovesNothingWhileTheOtherTeamKeepsUp(int server) {
+        form();
+        long maps = cluster.clusterState().teams().nextNumber();
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(server));
+        run(3, () -> 100);
+        cluster.network.stalled.add(server);
+        run(15, () -> 100);
+        cluster.network.stalled.remove(server);
+        Drain.NONE.announce(cluster.network.ends.get(server));
+        cold.add(server);
+        run(10, () -> 100);
+        cold.clear();
+        run(70, () -> 100);
+        assertThat(cluster.clusterState().teams().nextNumber()).isEqualTo(maps);
+    }
+
+    @Test
+    void aWaitEndsWhenTheOtherTeamNoLongerKeepsUp() {
+        form();
+        cluster.network.stalled.add(4);
+        run(10, () -> 100);
+        cold.add(0);
+        run(5, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
     }
 
     @Test
     void aLostServerIsAwaitedWhileTheOtherTeamKeepsUpAndTheTeamsAreThenEvened() {
         form();
         cluster.network.stalled.add(4);
-        run(2, () -> 100);
+        run(TeamWaits.LONGEST_TICKS, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
-        run(1, () -> 100);
+        run(4, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
         run(16, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1), List.of(2, 3));

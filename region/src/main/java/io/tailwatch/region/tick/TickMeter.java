@@ -12,9 +12,13 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures each tick, and reports the region's cost every few ticks. Thread-safe. */
 final class TickMeter {
+    private static final Logger LOG = LoggerFactory.getLogger(TickMeter.class);
+
     private static final int KEPT_TICKS = 120;
 
     /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
@@ -65,6 +69,7 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
+        LOG.debug("Planned {} ms after the close: {}", parts.clock().millisSinceClose(held.tick()), recent().getLast());
         if (!region.hasAllQueries()) {
             crowdedUntilMillis = parts.liveness().nowMillis() + PROBLEM_MILLIS;
         }

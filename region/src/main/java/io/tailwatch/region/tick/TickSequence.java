@@ -49,15 +49,6 @@ final class TickSequence {
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
-    /** A team that lacks a server has no share, since few of its results may come. */
-    OwnShare ownShareAt(long tick) {
-        return OwnShare.of(
-                parts.peers().self(),
-                parts.control().clusterState().teams().serversAt(tick).stream()
-                        .filter(team -> team.stream().noneMatch(parts.liveness()::isQuiet))
-                        .toList());
-    }
-
     /** The same as {@link #taskAt}, but under the map that the region holds if it {@link #putsOffInheriting}. */
     RegionView firstTaskAt(long tick, @Nullable RegionView held) {
         return held != null && held.tick() < tick && putsOffInheriting(held.map(), tick)

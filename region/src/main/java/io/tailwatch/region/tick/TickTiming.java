@@ -51,6 +51,11 @@ record TickTiming(long tickMillis) {
         return tickMillis * 3 / 4;
     }
 
+    /** A region that needs longer for its team's share needs the rest of the tick to plan the next. */
+    long tightMillis() {
+        return tickMillis / 2;
+    }
+
     /** A healthy tick's regions finish within this of each other. */
     long patienceMillis() {
         return tickMillis / 10;

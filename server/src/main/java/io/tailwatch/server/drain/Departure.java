@@ -1,5 +1,7 @@
 package io.tailwatch.server.drain;
 
+import io.tailwatch.control.steering.TeamCover;
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.transport.Drain;
@@ -17,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 final class Departure {
     /** Leaves time to close, within the 25 s that are promised. */
     private static final Duration LONGEST = Duration.ofSeconds(18);
+
+    /** For its clients to move, and for it to hear if a server of the other team has been stopped too. */
+    private static final Duration SHORTEST_IF_COVERED = Duration.ofSeconds(3);
 
     private final Drainer.Parts parts;
     private final long startNanos;
@@ -62,10 +67,15 @@ final class Departure {
     /** On the manual clock a lost region costs nothing but time, and no tick may come in which to move it. */
     private boolean isNeeded() {
         return parts.groups().current(parts.shards()).anyMatch(this::isNeededBy)
-                || (!parts.clock().manual()
-                        && parts.clusterState()
-                                .get()
-                                .usesRegionOf(parts.self(), parts.clock().published()));
+                || (!parts.clock().manual() && hasANeededRegion(parts.clusterState().get()));
+    }
+
+    /** A team that another covers keeps the region for this server's return. A move that has begun is seen through. */
+    private boolean hasANeededRegion(ClusterState state) {
+        boolean covered = parts.platform().nanos() - startNanos >= SHORTEST_IF_COVERED.toNanos()
+                && !state.withoutRegion().contains(parts.self())
+                && new TeamCover(state, parts.liveness(), parts.clock().closed()).covers(parts.self());
+        return !covered && state.usesRegionOf(parts.self(), parts.clock().published());
     }
 
     /**

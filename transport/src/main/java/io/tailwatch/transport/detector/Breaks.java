@@ -7,21 +7,28 @@ final class Breaks {
     /** TCP waits 200 ms before it sends again. */
     private static final long SHORTEST = 250 * MILLI;
 
+    /** A peer that wakes may answer before it has noticed its own stall. It has told of that by then. */
+    private static final long NEWS = 300 * MILLI;
+
     private static final double FADE = 20_000 * MILLI;
 
     private double count;
     private long countedAwake;
-    private boolean broken;
+    private boolean inDoubt;
+    private long silentAwake;
+    private long stallsBefore;
 
-    /** @param strained whether either end has lately stood still or had no core to spare, which explains any silence */
-    void review(long unansweredFor, boolean strained, long awake) {
-        boolean wasBroken = broken;
-        broken = unansweredFor > SHORTEST;
-        if (strained) {
-            count = 0;
-        } else if (broken && !wasBroken) {
-            count = lately(awake) + 1;
+    /** @param stalls how often the two ends have stood still, which explains a silence if it changes meanwhile */
+    void review(long unansweredFor, long stalls, long awake) {
+        if (unansweredFor > SHORTEST) {
+            inDoubt = true;
+            silentAwake = awake;
+        } else if (inDoubt && awake - silentAwake >= NEWS) {
+            inDoubt = false;
+            count = lately(awake) + (stalls == stallsBefore ? 1 : 0);
             countedAwake = awake;
+        } else if (!inDoubt && unansweredFor <= DetectorTimes.QUIET) {
+            stallsBefore = stalls;
         }
     }
 

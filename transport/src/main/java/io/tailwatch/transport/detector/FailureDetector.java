@@ -420,8 +420,7 @@ public final class FailureDetector implements Liveness {
     private void noteSilences(long awake) {
         for (PeerWatch peer : peers) {
             peer.timeAbsence(awake);
-            boolean strained = Math.max(report.allowedSilence(), peer.report.allowedSilence()) > SILENCE;
-            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), strained, awake);
+            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), stalls.count() + peer.report.stalls(), awake);
         }
         linkBreaks = Neighbours.usualBreaks(peers, awake);
     }
@@ -459,7 +458,7 @@ public final class FailureDetector implements Liveness {
 
         boolean changed = enough != report.hasMajority();
 
-        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed, allAside);
+        var fresh = new SelfReport(enough, stalls.allowedSilence(), stalls.count(), missed, allAside);
         if (!fresh.equals(report)) {
             report = fresh;
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);

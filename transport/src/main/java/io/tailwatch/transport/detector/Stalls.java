@@ -12,6 +12,7 @@ final class Stalls {
     private long lastStep;
     private long listeningSince;
     private long awake;
+    private long count;
     private long longest;
     private long longestAwake;
 
@@ -24,6 +25,7 @@ final class Stalls {
     long step(long now) {
         long sinceLastStep = now - lastStep;
         listeningSince = listeningSince(now);
+        count += sinceLastStep > LATE_STEP ? 1 : 0;
         lastStep = now;
         awake += Math.min(sinceLastStep, 2 * STEP);
         expect(sinceLastStep);
@@ -33,6 +35,10 @@ final class Stalls {
     /** A clock that leaves out this server's stalls. */
     long awake() {
         return awake;
+    }
+
+    long count() {
+        return count;
     }
 
     /** When the latest stall ended. */
