@@ -4,6 +4,7 @@ Exhausted heaps, admission and floods. [The list of areas](../README.md) explain
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | open |
 | [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | partly fixed |
 | [ended-riders](ended-riders.md) | Riders of ended queries got past the limit on vehicles | fixed |
 | [fleet-on-one-point-exhausted-the-heap](fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | fixed |
