@@ -22,6 +22,7 @@ final class ReadinessGate {
     private final LongSupplier nanos;
     private OptionalLong caughtUpNanos = OptionalLong.empty();
     private volatile boolean over;
+    private volatile boolean catchingUp;
 
     ReadinessGate(int self, Liveness liveness, TickClock clock, LongSupplier nanos) {
         this.liveness = liveness;
@@ -37,7 +38,17 @@ final class ReadinessGate {
         if (caughtUpNanos.isEmpty()) {
             caughtUpNanos = OptionalLong.of(nanos.getAsLong());
         }
-        over = over || (hasRegion(state) && !leansOnAnotherTeam(state)) || nanos.getAsLong() - caughtUpNanos.getAsLong() >= LONGEST.toNanos();
+        if (!over) {
+            boolean hasRegion = hasRegion(state);
+            boolean leans = hasRegion && leansOnAnotherTeam(state);
+            over = (hasRegion && !leans) || nanos.getAsLong() - caughtUpNanos.getAsLong() >= LONGEST.toNanos();
+            catchingUp = leans && !over;
+        }
+    }
+
+    /** Whether it has a region, and another team finds that region's results for now. */
+    boolean isCatchingUp() {
+        return catchingUp;
     }
 
     boolean isOver() {

@@ -142,7 +142,10 @@ final class TeamRule {
         reviewedTick = tick;
         Optional<TeamLimit> againstWanted = wanted == 1 ? Optional.empty() : objection(state, wanted, TO_STAY);
         hasTime = againstWanted.isEmpty();
-        LOG.debug("RULE tick {} wanted {} {} {} teams {} times {} room {}", tick, wanted, againstWanted, limit, state.teams().staying().stream().map(Team::servers).toList(), state.teams().staying().stream().map(team -> timeNeeded(team, 99).orElse(-1)).toList(), roomShare.getAsDouble());
+        if (LOG.isDebugEnabled()) {
+            List<Team> teams = state.teams().staying();
+            LOG.debug("At tick {} a team of two would need {}; limit: {}", tick, leastTimeNeeded(teams, LEAST_SERVERS), limit);
+        }
         if (againstWanted.isPresent()) {
             doubt(state, againstWanted.get(), tick);
             return;

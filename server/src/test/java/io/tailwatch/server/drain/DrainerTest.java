@@ -62,6 +62,7 @@ class DrainerTest {
                             () -> false,
                             () -> false,
                             () -> false,
+                            () -> false,
                             () -> {
                                 clientMoves++;
                                 return CompletableFuture.completedFuture(null);

@@ -123,6 +123,7 @@ class LateServerTest {
                         () -> false,
                         () -> false,
                         () -> false,
+                        () -> false,
                         () -> CompletableFuture.completedFuture(null)))
                 .start();
         world.after(
