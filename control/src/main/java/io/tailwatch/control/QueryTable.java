@@ -158,19 +158,14 @@ final class QueryTable {
 
     List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
         List<StoredQuery> held = byFeed.read().listOf(query -> query.feed().compareTo(feed));
-        int[] covering = new int[held.size()];
+        StoredQuery[] covering = held.toArray(new StoredQuery[0]);
         int count = 0;
         // A short loop without a branch, so that the cache misses overlap.
-        for (int i = 0; i < covering.length; i++) {
-            StoredQuery query = held.get(i);
-            covering[count] = i;
+        for (StoredQuery query : covering) {
+            covering[count] = query;
             count += Math.max(query.firstTick(), firstTick) <= Math.min(query.lastTick(), lastTick) ? 1 : 0;
         }
-        List<StandingQuery> found = new ArrayList<>(count);
-        for (int i = 0; i < count; i++) {
-            found.add(shown(held.get(covering[i])));
-        }
-        return found;
+        return QueryList.of(covering, count, this::shown);
     }
 
     /** The first so many of a feed's queries after that id that pass the test, and any more with the last one's id. */

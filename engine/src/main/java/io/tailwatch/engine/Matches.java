@@ -21,6 +21,11 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
         this(vehicles, scoresDm, silentTicks, NO_LAGS);
     }
 
+    /** For the caller to fill. */
+    public static Matches ofSize(int size) {
+        return ofSize(size, false);
+    }
+
     static Matches ofSize(int size, boolean withLags) {
         return new Matches(new long[size], new long[size], new int[size], withLags ? new int[size] : NO_LAGS);
     }
@@ -71,7 +76,7 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
         return size() == k ? scoresDm[k - 1] : limitDm;
     }
 
-    /** The best k of both. Two regions hold a path that is about to move, and it counts once. */
+    /** The best k of both. Two regions hold a path that is about to move, and it counts once. It shares no array with the other. */
     public Matches merge(Matches other, int k) {
         if (other.size() == 0) {
             return this;

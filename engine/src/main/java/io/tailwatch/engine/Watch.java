@@ -29,6 +29,14 @@ public interface Watch {
         return search(riderSlot, limitDm);
     }
 
+    /**
+     * For the thread that has just {@link Engine#expect expected} it: what a search with no limit would give, if that is known already. It
+     * then counts as that search. The thread's next call uses the same arrays again.
+     */
+    default @Nullable Matches borrow(int riderSlot) {
+        return null;
+    }
+
     /** About how many CPU nanoseconds its next search will take, if that is far more than an ordinary rider's; else 0. */
     default int extraNanos() {
         return 0;

@@ -44,7 +44,7 @@ public final class FairShares {
         if (cities.count() == 1) {
             return;
         }
-        Survey claims = queries.survey(workers, local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
+        Survey claims = queries.survey(workers, tick, this::claimOfRoutine, local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
         long[] here = new long[weights.length];
         for (int claim : claims.marks()) {
             if (claim != Survey.SKIPPED) {
@@ -64,17 +64,28 @@ public final class FairShares {
             double excess = excesses[local.city];
             if (!local.usedSince(tick) || (given[local.city] += local.demandMicros(tick)) > here[local.city] / excess) {
                 local.setTier(1 + Math.getExponent(excess));
+                queries.routines.drop(local);
             }
         }
     }
 
     /** Its demand and its city in one number. */
     private int claim(LocalQuery local, Engine engine, long tick) {
-        if (local.city == LocalQuery.NO_CITY || (tick + local.slot) % TICKS_BETWEEN_LOOKS == 0) {
+        if (local.city == LocalQuery.NO_CITY || looksAgainAt(local, tick)) {
             local.city = cityOf(engine.path(local.slot).points(), local.city);
         }
         local.setTier(0);
         return local.demandMicros(tick) * weights.length + local.city;
+    }
+
+    private int claimOfRoutine(long note) {
+        int city = Routines.city(note);
+        return city == LocalQuery.NO_CITY ? Survey.UNTOLD : LocalQuery.routineMicros(Routines.k(note)) * weights.length + city;
+    }
+
+    /** For the city that its rider is in. */
+    static boolean looksAgainAt(LocalQuery local, long tick) {
+        return (tick + local.slot) % TICKS_BETWEEN_LOOKS == 0;
     }
 
     /** Each city's demand, over what is tolerated. */

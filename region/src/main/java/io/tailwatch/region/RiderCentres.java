@@ -36,6 +36,11 @@ final class RiderCentres {
         return isFirst(wanted) ? centre : otherCentre;
     }
 
+    /** Reads from both of the cache lines that it may have. */
+    long touch() {
+        return epoch + otherKey;
+    }
+
     long newestKey() {
         return key;
     }

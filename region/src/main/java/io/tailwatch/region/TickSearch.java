@@ -89,6 +89,7 @@ public final class TickSearch {
     private final int[] ranks;
 
     private final int size;
+    private final Routines routines;
     private final Findings findings;
     private final Prefetch prefetch = new Prefetch();
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
@@ -99,7 +100,8 @@ public final class TickSearch {
     private final AtomicInteger openSteps = new AtomicInteger();
 
     /** @param ranked by {@link #rankOf} */
-    TickSearch(Scope here, WorkQueue workQueue, Survey ranked) {
+    TickSearch(Scope here, WorkQueue workQueue, Survey ranked, Routines routines) {
+        this.routines = routines;
         this.here = here;
         this.workQueue = workQueue;
         isBrokenOff = workQueue::isBrokenOff;
@@ -352,7 +354,10 @@ public final class TickSearch {
         here.engine.expect(watches);
         for (int i = 0; i < indexes.size() && !workQueue.isBrokenOff(); i++) {
             int index = indexes.getInt(i);
-            if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
+            Matches lent = queries[index].borrow(here.watches, here.tick);
+            if (lent != null) {
+                conclude(index, lent, Watch.NO_LIMIT, batch);
+            } else if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
                 ranks[index] = rankOf(queries[index], here);
                 addSearch(ranks[index], inBatch(own -> search(index, own)));
             } else {
@@ -375,12 +380,16 @@ public final class TickSearch {
     }
 
     private void search(int index, long guessDm, Batch batch) {
+        Matches foundHere = queries[index].search(here.watches, here.tick, guessDm, isBrokenOff);
+        if (foundHere != null) {
+            conclude(index, foundHere, guessDm, batch);
+        }
+    }
+
+    /** It does not keep the matches, which may be borrowed. */
+    private void conclude(int index, Matches foundHere, long guessDm, Batch batch) {
         LocalQuery local = queries[index];
         int k = local.k;
-        Matches foundHere = local.search(here.watches, here.tick, guessDm, isBrokenOff);
-        if (foundHere == null) {
-            return;
-        }
         PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
             merge(pending, foundHere, 0, here.whole, batch);
@@ -477,6 +486,7 @@ public final class TickSearch {
         if (here.next != null && local.extraNanos > 0 && local.trail == null) {
             giveNotice(local, here.next, best.bar(local.k, Watch.NO_LIMIT));
         }
+        routines.note(local, here.tick);
         int silentTicks = here.engine.silentTicks(local.slot);
         batch.add(
                 index,

@@ -171,11 +171,10 @@ final class Watches {
         return entry;
     }
 
-    /** Closes idle ones until it is told to hurry. An entry that is not {@link Entry#idleAt idle} is still open. */
-    void sweep(long tick, Workers workers, BooleanSupplier hurry) {
+    /** Closes the idle ones of some pages, so that each has its turn in a few ticks. An entry that is not {@link Entry#idleAt idle} is still open. */
+    void sweep(long tick, Workers workers) {
         workers.run(pages.size(), page -> {
-            // Some go however late the region is, or a lasting overload would fill the heap.
-            if (!hurry.getAsBoolean() || (page + tick) % IDLE_TICKS == 0) {
+            if ((page + tick) % IDLE_TICKS == 0) {
                 pages.get(page).removeIf(entry -> closeIfIdle(entry, tick));
             }
         });

@@ -111,7 +111,7 @@ final class Promoter {
     private int findReached(Forecast forecast, int from, int to, long bar) {
         reserve(to - from);
         Sketch rider = sketcher.of(forecast.question.rider);
-        Lanes lasting = forecast.index.lasting();
+        Lanes lasting = forecast.index().lasting();
         int found = 0;
         for (int first = from, end; first < to; first = end) {
             end = Math.min(to, first + FETCHED);

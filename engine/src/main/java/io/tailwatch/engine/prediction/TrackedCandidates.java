@@ -177,15 +177,21 @@ final class TrackedCandidates {
         while (count > 0 && score(count - 1) > limit) {
             count--;
         }
-        long[] vehicles = new long[count];
-        long[] scores = new long[count];
-        int[] silentTicks = new int[count];
-        for (int candidate = 0; candidate < count; candidate++) {
+        Matches best = Matches.ofSize(count);
+        copyBest(best, paths);
+        return best;
+    }
+
+    /** As many as fill the arrays. */
+    void copyBest(Matches into, PathStore paths) {
+        long[] vehicles = into.vehicles();
+        long[] scores = into.scoresDm();
+        int[] silentTicks = into.silentTicks();
+        for (int candidate = 0; candidate < vehicles.length; candidate++) {
             vehicles[candidate] = entries[candidate * FIELDS + VEHICLE];
             scores[candidate] = score(candidate);
             silentTicks[candidate] = paths.silentTicks(slot(candidate));
         }
-        return new Matches(vehicles, scores, silentTicks);
     }
 
     private int part(int candidate) {

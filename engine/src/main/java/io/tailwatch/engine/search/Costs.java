@@ -34,7 +34,7 @@ final class Costs {
     private static final int BROKEN_OFF = 1_000_000;
 
     /** Usual trackers cost about the same, and reading them all took a region of 200,000 over a tenth of a tick. */
-    private static final int MOST_SAMPLED = 1 << 15;
+    private static final int MOST_SAMPLED = 1 << 14;
 
     private Costs() {}
 
@@ -43,9 +43,17 @@ final class Costs {
         float shared = 0;
         float unplaced = 0;
         int stride = Math.ceilDiv(trackers.length + 1, MOST_SAMPLED);
+        int[] weights = new int[trackers.length];
+        // A loop of its own, so that the cache misses overlap.
+        for (int i = 0; i < trackers.length; i++) {
+            weights[i] = trackers[i].isUsual() ? 0 : 1;
+        }
+        for (int i = 0; i < trackers.length; i += stride) {
+            weights[i] = weights[i] == 0 ? stride : 1;
+        }
         for (int i = 0; i < trackers.length; i++) {
             Tracker tracker = trackers[i];
-            int weight = !tracker.isUsual() ? 1 : i % stride == 0 ? stride : 0;
+            int weight = weights[i];
             if (weight > 0 && tracker.searchedTick >= paths.tick() - 1) {
                 float left = charge(tracker, horizon, weight, costs);
                 shared += weight * Math.min(left, MOST_DISMISSED);

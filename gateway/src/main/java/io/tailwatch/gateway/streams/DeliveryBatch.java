@@ -192,7 +192,7 @@ final class DeliveryBatch {
 
     private EventDraft draft(PackedEvent event, Order.Share share, Order.Line line) {
         TickNames tick = resultsOf(line).hasNames() ? tickNames.computeIfAbsent(line.tick(), names::at) : null;
-        return new EventDraft(event, line.named(), tick, share.kind().namesVehicles());
+        return new EventDraft(event, line.named().get(), tick, share.kind().namesVehicles());
     }
 
     /** On a worker. The drafts are those of each share's lines in turn. */

@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.function.Supplier;
+import java.util.Arrays;
+import io.tailwatch.control.QueryList;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -33,12 +36,12 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     /**
      * The queries of one event.
      *
-     * @param named one for each place, or none if no query has a name. The garbage collector would copy them while the results are awaited.
+     * @param named gives one for each place, or none if no query has a name. Made sooner, they would be copied by the garbage collector.
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
-    record Line(long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
+    record Line(long tick, Supplier<List<StandingQuery>> named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
@@ -67,8 +70,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     }
 
     /** About the number of matches. */
-    static int weight(Query query) {
-        return query.k() + RESULT_WEIGHT;
+    static int weight(int k) {
+        return k + RESULT_WEIGHT;
     }
 
     /**
@@ -81,13 +84,13 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1)).add(stream));
         List<Share> shares = new ArrayList<>(byKind.size());
         // Once for all the ticks, since a lookup may pass over thousands of ended queries.
-        List<List<StandingQuery>> candidates = new ArrayList<>(byKind.size());
+        List<QueryList> candidates = new ArrayList<>(byKind.size());
         int expected = 0;
         for (List<Subscriber> alike : byKind.values()) {
             Kind kind = alike.getFirst().kind;
             List<StandingQuery> own = kind.subject.queries(book, fromTick, fromTick + mostTicks - 1);
             shares.add(new Share(kind, alike, new ArrayList<>(mostTicks), kind.subject.lastTickOf(own)));
-            candidates.add(own);
+            candidates.add(QueryList.of(own));
             expected += alike.getFirst().results;
         }
         WantedQueries queries = new WantedQueries(expected);
@@ -102,15 +105,15 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
             for (int i = 0; i < shares.size(); i++) {
                 Share share = shares.get(i);
                 Subject subject = share.kind.subject;
-                List<StandingQuery> event = covering(candidates.get(i), fromTick + ticks);
-                if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
+                int[] event = covering(candidates.get(i), fromTick + ticks);
+                if (share.lines.size() == ticks && !(event.length == 0 && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed
                             && (fromTick + ticks <= book.forgottenThrough() || fromTick + ticks < restoredAt);
                     boolean allStart =
                             restoredAt > 0 && fromTick + ticks == Math.max(restoredAt, subject.restartTick());
-                    share.lines.add(line(event, fromTick + ticks, queries, partial, allStart));
-                    weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
+                    share.lines.add(line(candidates.get(i), event, fromTick + ticks, queries, partial, allStart));
+                    weight += lost ? (long) RESULT_WEIGHT * event.length : share.lines.getLast().weight;
                     bytes += share.bytesOf(share.lines.getLast(), lost);
                 }
             }
@@ -118,27 +121,34 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         return new Order(ticks, queries, shares, bytes);
     }
 
-    private static List<StandingQuery> covering(List<StandingQuery> candidates, long tick) {
-        List<StandingQuery> found = new ArrayList<>(candidates);
-        found.removeIf(query -> !query.covers(tick));
-        return found;
+    /** Their indexes. */
+    private static int[] covering(QueryList candidates, long tick) {
+        int[] found = new int[candidates.size()];
+        int count = 0;
+        for (int i = 0; i < found.length; i++) {
+            found[count] = i;
+            count += candidates.covers(i, tick) ? 1 : 0;
+        }
+        return count == found.length ? found : Arrays.copyOf(found, count);
     }
 
     private static Line line(
-            List<StandingQuery> event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
-        long[] ids = new long[event.size()];
+            QueryList candidates, int[] event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
+        long[] ids = new long[event.length];
         boolean hasNames = false;
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
         for (int i = 0; i < ids.length; i++) {
-            StandingQuery standing = event.get(i);
-            ids[i] = standing.query().id();
-            hasNames |= !standing.query().names().isEmpty();
-            weight += weight(standing.query());
-            if (allStart || standing.firstTick() == tick) {
-                started.add(standing.query().id());
+            ids[i] = candidates.id(event[i]);
+            hasNames |= candidates.hasNames(event[i]);
+            weight += weight(candidates.k(event[i]));
+            if (allStart || candidates.firstTick(event[i]) == tick) {
+                started.add(ids[i]);
             }
         }
-        return new Line(tick, hasNames ? event : List.of(), queries.addAll(ids), started, weight, partial);
+        Supplier<List<StandingQuery>> named = hasNames
+                ? () -> Arrays.stream(event).mapToObj(candidates::get).toList()
+                : List::of;
+        return new Line(tick, named, queries.addAll(ids), started, weight, partial);
     }
 }

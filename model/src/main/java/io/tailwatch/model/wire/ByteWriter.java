@@ -10,10 +10,12 @@ import java.util.Arrays;
 public final class ByteWriter {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
     /** In each of eight bytes, the bit that says that another follows. */
     static final long MORE_BITS = 0x8080_8080_8080_8080L;
 
-    private static final int MAX_VARINT_BYTES = 10;
+    static final int MAX_VARINT_BYTES = 10;
 
     private byte[] bytes;
     private int size;
@@ -44,30 +46,44 @@ public final class ByteWriter {
         if (bytes.length - size < MAX_VARINT_BYTES) {
             reserve(unsignedBytes(value));
         } else if (value >= 1L << 49) {
-            return wide(value);
+            size = putWide(value, bytes, size);
+            return this;
         }
-        byte[] out = bytes;
-        int at = size;
+        size = putInTurn(value, bytes, size);
+        return this;
+    }
+
+    /** As {@link #unsigned}, where there is room for any number, all of which it may write over. It gives the place after the number. */
+    static int put(long value, byte[] out, int at) {
+        if (value >>> 14 != 0) {
+            return value >= 1L << 49 ? putWide(value, out, at) : putInTurn(value, out, at);
+        }
+        // Between one byte and two, a branch would often be mispredicted.
+        int more = (0x7F - (int) value) >>> 31;
+        SHORTS.set(out, at, (short) ((value & 0x7F) | more << 7 | (value >> 7) << Byte.SIZE));
+        return at + 1 + more;
+    }
+
+    private static int putInTurn(long value, byte[] out, int start) {
+        int at = start;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             out[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
         out[at] = (byte) rest;
-        size = at + 1;
-        return this;
+        return at + 1;
     }
 
     /** A number of eight or nine bytes, such as a random id, without a loop. */
-    private ByteWriter wide(long value) {
+    private static int putWide(long value, byte[] out, int at) {
         long low = (value & 0xFFF_FFFFL) | (value & 0xFF_FFFF_F000_0000L) << 4;
         low = (low & 0x3FFF_0000_3FFFL) | (low & 0xFFF_C000_0FFF_C000L) << 2;
         low = (low & 0x7F_007F_007F_007FL) | (low & 0x3F80_3F80_3F80_3F80L) << 1;
         long high = value >>> 56;
-        LONGS.set(bytes, size, low | (high == 0 ? MORE_BITS >>> 8 : MORE_BITS));
-        bytes[size + 8] = (byte) high;
-        size += high == 0 ? 8 : 9;
-        return this;
+        LONGS.set(out, at, low | (high == 0 ? MORE_BITS >>> 8 : MORE_BITS));
+        out[at + 8] = (byte) high;
+        return at + (high == 0 ? 8 : 9);
     }
 
     /** Zigzag coded, so that small values of either sign are short. */

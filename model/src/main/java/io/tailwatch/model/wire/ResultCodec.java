@@ -15,6 +15,9 @@ public final class ResultCodec {
     /** Added to the status. */
     static final int LAGS = 4;
 
+    /** In a record's head, and at most in a match. */
+    private static final int NUMBERS = 4;
+
     private ResultCodec() {}
 
     public static void write(Result result, ByteWriter out) {
@@ -25,20 +28,31 @@ public final class ResultCodec {
     static void write(Result result, boolean withSilences, boolean withLags, ByteWriter out) {
         long[] vehicles = result.vehicles();
         long[] scores = result.scoresDm();
-        out.unsigned(result.query())
-                .unsigned(result.status().ordinal() | (withLags ? LAGS : 0))
-                .unsigned(result.riderSilentTicks() + 1L)
-                .unsigned(vehicles.length);
+        int[] silentTicks = result.silentTicks();
+        int start = out.size();
+        // The writer may have room for just the record, which must then not be written past its end.
+        boolean roomy = out.array().length - start >= NUMBERS * (1 + vehicles.length) * ByteWriter.MAX_VARINT_BYTES;
+        byte[] bytes = roomy ? out.array() : new byte[NUMBERS * (1 + vehicles.length) * ByteWriter.MAX_VARINT_BYTES];
+        int at = ByteWriter.put(result.query(), bytes, roomy ? start : 0);
+        at = ByteWriter.put(result.status().ordinal() | (withLags ? LAGS : 0), bytes, at);
+        at = ByteWriter.put(result.riderSilentTicks() + 1L, bytes, at);
+        at = ByteWriter.put(vehicles.length, bytes, at);
         long previous = 0;
         for (int i = 0; i < vehicles.length; i++) {
-            out.unsigned(vehicles[i]).unsigned(scores[i] - previous);
+            at = ByteWriter.put(vehicles[i], bytes, at);
+            at = ByteWriter.put(scores[i] - previous, bytes, at);
             if (withSilences) {
-                out.unsigned(result.silentTicks()[i]);
+                at = ByteWriter.put(silentTicks[i], bytes, at);
             }
             if (withLags) {
-                out.unsigned(result.lagTicks()[i]);
+                at = ByteWriter.put(result.lagTicks()[i], bytes, at);
             }
             previous = scores[i];
+        }
+        if (roomy) {
+            out.extend(at - start);
+        } else {
+            out.raw(bytes, 0, at);
         }
     }
 

@@ -57,7 +57,7 @@ public final class Cover {
     }
 
     /**
-     * Every server that may own a path scoring at most the limit, in ascending order.
+     * Every server that may own a path scoring at most the limit, in ascending order. The array may be shared, and must not be changed.
      *
      * @param riderCentre for the same epoch as the paths' keys
      */
@@ -103,14 +103,17 @@ public final class Cover {
     private int[] reached(long west, long east, long south, long north, long limitDm) {
         // With no key ticks there is no lower bound.
         long radius = keyTicks == 0 ? side : Math.clamp(limitDm / keyTicks, 0, side) + PathKeys.ROUNDING_DM;
-        Box box = new Box(cell(west - radius), cell(east + radius), cell(south - radius), cell(north + radius));
-        int straddled = (box.west ^ box.east) | (box.south ^ box.north);
+        int left = cell(west - radius);
+        int right = cell(east + radius);
+        int bottom = cell(south - radius);
+        int top = cell(north + radius);
+        int straddled = (left ^ right) | (bottom ^ top);
         Square square = root;
         while (square.quarters.length > 0 && straddled < square.side / 2) {
             int half = square.side / 2;
-            square = square.quarters[((box.west & half) == 0 ? 0 : 1) + ((box.south & half) == 0 ? 0 : 2)];
+            square = square.quarters[((left & half) == 0 ? 0 : 1) + ((bottom & half) == 0 ? 0 : 2)];
         }
-        return collect(square, box, NOBODY).clone();
+        return square.quarters.length == 0 ? square.servers : collect(square, new Box(left, right, bottom, top), NOBODY);
     }
 
     private int cell(long coordinate) {

@@ -37,12 +37,12 @@ record PackedResults(Scratch.Copy bytes) {
         int results = runs.stream().mapToInt(ResultRun::size).sum();
         long[] slots = new long[Math.max(results * 3 / 2 + 1, leastBytes / Long.BYTES)];
         int tableBytes = (slots.length + 1) * Long.BYTES;
-        int recordBytes = runs.stream().mapToInt(run -> run.records.size()).sum();
+        int recordBytes = runs.stream().mapToInt(ResultRun::bytes).sum();
         ByteWriter out =
                 ByteWriter.ofSize(head.length + recordBytes + tableBytes).raw(head, 0, head.length);
         for (ResultRun run : runs) {
             enter(run.slots, out.size(), slots);
-            out.raw(run.records.array(), 0, run.records.size());
+            run.moveTo(out);
         }
         int table = out.extend(tableBytes);
         ByteBuffer.wrap(out.array())

@@ -1,5 +1,7 @@
 package io.tailwatch.region.results;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -9,7 +11,7 @@ import java.util.List;
 
 /**
  * Results that one thread has found in a row, in the form in which they are kept, copied and sent. Each is a little-endian
- * uint16 length and a {@link ResultCodec} record. Once it has been handed on, it is only read.
+ * uint16 length and a {@link ResultCodec} record. Once it has been handed on, nothing is added.
  */
 public final class ResultRun {
     static final int LENGTH_BYTES = Character.BYTES;
@@ -17,7 +19,14 @@ public final class ResultRun {
     /** Of a result without its matches, or of a match, if ids are long. */
     private static final int USUAL_BYTES = 14;
 
-    final ByteWriter records;
+    /** Some bytes of an array. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Place(byte[] array, int start) {}
+
+    /** Null once the records are in a part. A search keeps its runs for a tick, and the garbage collector would copy both. */
+    private volatile @Nullable ByteWriter records;
+
+    private volatile @Nullable Place inPart;
 
     /** A {@link PackedResults#slotOf slot} for each, as if the part began with this run. */
     final LongArrayList slots;
@@ -37,6 +46,7 @@ public final class ResultRun {
     }
 
     public void add(Result result) {
+        ByteWriter records = own();
         int start = records.extend(LENGTH_BYTES);
         ResultCodec.write(result, records);
         int length = records.size() - start - LENGTH_BYTES;
@@ -44,6 +54,22 @@ public final class ResultRun {
         records.array()[start + 1] = (byte) (length >>> Byte.SIZE);
         slots.add(PackedResults.slotOf(QueryKeys.keyOf(result.query()), start));
         weight += 1 + result.vehicles().length;
+    }
+
+    private ByteWriter own() {
+        return Objects.requireNonNull(records, "the run is in a part");
+    }
+
+    int bytes() {
+        return own().size();
+    }
+
+    /** The part's array must have its final size. */
+    void moveTo(ByteWriter part) {
+        int start = part.size();
+        part.raw(own().array(), 0, bytes());
+        inPart = new Place(part.array(), start);
+        records = null;
     }
 
     static int readLength(ByteReader in) {
@@ -60,6 +86,8 @@ public final class ResultRun {
     }
 
     public Result decode(int index, long tick) {
-        return ResultCodec.read(tick, new ByteReader(records.array(), (int) slots.getLong(index) + LENGTH_BYTES));
+        ByteWriter own = records;
+        Place place = own == null ? Objects.requireNonNull(inPart) : new Place(own.array(), 0);
+        return ResultCodec.read(tick, new ByteReader(place.array, place.start + (int) slots.getLong(index) + LENGTH_BYTES));
     }
 }
