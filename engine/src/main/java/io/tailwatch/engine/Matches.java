@@ -76,7 +76,7 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
         return size() == k ? scoresDm[k - 1] : limitDm;
     }
 
-    /** The best k of both. Two regions hold a path that is about to move, and it counts once. It shares no array with the other. */
+    /** The best k of both. Two regions hold a path that is about to move, and it counts once. */
     public Matches merge(Matches other, int k) {
         if (other.size() == 0) {
             return this;

@@ -30,8 +30,8 @@ public interface Watch {
     }
 
     /**
-     * For the thread that has just {@link Engine#expect expected} it: what a search with no limit would give, if that is known already. It
-     * then counts as that search. The thread's next call uses the same arrays again.
+     * For the thread that has just {@link Engine#expect expected} it: what a search with no limit would give, if that is known already and
+     * was no {@link #extraNanos costly} one. It then counts as that search. The thread's next call uses the same arrays again.
      */
     default @Nullable Matches borrow(int riderSlot) {
         return null;

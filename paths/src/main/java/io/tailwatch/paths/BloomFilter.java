@@ -38,7 +38,8 @@ public final class BloomFilter {
         return keys > words.length * KEYS_A_WORD;
     }
 
-    private static long bitsOf(int key) {
+    /** What a key sets in its word. */
+    public static long bitsOf(int key) {
         int mixed = HashCommon.mix(key);
         return 1L << mixed | 1L << (mixed >>> 6) | 1L << (mixed >>> 12) | 1L << (mixed >>> 18);
     }

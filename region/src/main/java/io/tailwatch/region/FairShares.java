@@ -44,7 +44,7 @@ public final class FairShares {
         if (cities.count() == 1) {
             return;
         }
-        Survey claims = queries.survey(workers, tick, this::claimOfRoutine, local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
+        Survey claims = queries.survey(workers, tick, row -> claim(queries.routines, row, tick), local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
         long[] here = new long[weights.length];
         for (int claim : claims.marks()) {
             if (claim != Survey.SKIPPED) {
@@ -57,6 +57,7 @@ public final class FairShares {
         }
         List<LocalQuery> claimants = claims.marked();
         claimants.removeIf(local -> excesses[local.city] <= 1);
+        claimants.forEach(queries.routines::release);
         // The cheapest get the share, if their cost is known.
         claimants.sort(Comparator.comparingLong(local -> local.extraNanos));
         long[] given = new long[here.length];
@@ -64,28 +65,28 @@ public final class FairShares {
             double excess = excesses[local.city];
             if (!local.usedSince(tick) || (given[local.city] += local.demandMicros(tick)) > here[local.city] / excess) {
                 local.setTier(1 + Math.getExponent(excess));
-                queries.routines.drop(local);
             }
         }
     }
 
     /** Its demand and its city in one number. */
     private int claim(LocalQuery local, Engine engine, long tick) {
-        if (local.city == LocalQuery.NO_CITY || looksAgainAt(local, tick)) {
+        if (looksForCity(local.city, local.slot, tick)) {
             local.city = cityOf(engine.path(local.slot).points(), local.city);
         }
         local.setTier(0);
         return local.demandMicros(tick) * weights.length + local.city;
     }
 
-    private int claimOfRoutine(long note) {
-        int city = Routines.city(note);
-        return city == LocalQuery.NO_CITY ? Survey.UNTOLD : LocalQuery.routineMicros(Routines.k(note)) * weights.length + city;
+    private int claim(Routines routines, int row, long tick) {
+        int city = routines.city(row);
+        return looksForCity(city, routines.slot(row), tick)
+                ? Survey.UNTOLD
+                : LocalQuery.routineMicros(routines.k(row)) * weights.length + city;
     }
 
-    /** For the city that its rider is in. */
-    static boolean looksAgainAt(LocalQuery local, long tick) {
-        return (tick + local.slot) % TICKS_BETWEEN_LOOKS == 0;
+    private static boolean looksForCity(int known, int slot, long tick) {
+        return known == LocalQuery.NO_CITY || (tick + slot) % TICKS_BETWEEN_LOOKS == 0;
     }
 
     /** Each city's demand, over what is tolerated. */

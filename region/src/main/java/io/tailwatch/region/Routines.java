@@ -1,24 +1,42 @@
 package io.tailwatch.region;
 
+import io.tailwatch.engine.Watch;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A note of each <em>routine</em> query, in order of place. That is one which is warm, ordinary and no longer new, within its city's share,
- * and this region's both now and under the coming owners. Nearly all are, and its note has all that a pass over the queries asks of it.
- * So only its search fetches the query itself. A note holds for the tick of that search. See journal/the-cost-of-a-query.md.
+ * A row for each of a region's queries, in order of place. That of a <em>routine</em> query has all that a tick asks of it, so neither its search nor
+ * any pass over the queries fetches the {@link LocalQuery}, which knows nothing of those searches until it is {@link #release released}.
+ *
+ * <p>Nearly all are routine: warm, ordinary and no longer new, in need of no other region, within their cities' shares, and this region's
+ * both now and under the coming owners. Each row is for the thread that has its query. See journal/the-cost-of-a-query.md.
  */
 final class Routines {
-    static final long NONE = 0;
+    /** Of its last search. */
+    private static final int TICK = 0;
 
-    // A note has the low half of its tick, and then these. No k is 0.
+    private static final int ID = 1;
+    /** 0 unless it is routine. */
+    private static final int TRAITS = 2;
+    /** The rider's centres in two epochs, which take turns. */
+    private static final int CENTRES = 3;
+
+    private static final int FIELDS = 5;
+
+    // The traits are the rider's slot, and then these.
     private static final int K_SHIFT = Integer.SIZE;
-    private static final int TIER_SHIFT = K_SHIFT + Byte.SIZE;
-    private static final int CITY_SHIFT = TIER_SHIFT + Byte.SIZE;
+    private static final int TIER_SHIFT = K_SHIFT + 7;
+    private static final int CITY_SHIFT = TIER_SHIFT + 7;
+    private static final int SEVEN_BITS = 0x7F;
     private static final int MOST_CITIES = Character.MAX_VALUE;
 
+    /** It was routine under other owners, or another share. */
+    private static final long OUTDATED = Long.MIN_VALUE;
+
     private final int period;
-    private long[] notes = {};
+    private long[] rows = {};
+    private @Nullable Watch[] watches = {};
     private @Nullable Owners present;
     private @Nullable Owners coming;
 
@@ -26,51 +44,92 @@ final class Routines {
         this.period = period;
     }
 
-    static int k(long note) {
-        return (int) (note >>> K_SHIFT) & 0xFF;
+    /** Whether the row's query was routine when it was searched in that tick, and has been since. */
+    boolean has(int row, long tick) {
+        return rows[row * FIELDS + TRAITS] > 0 && rows[row * FIELDS + TICK] == tick;
     }
 
-    static int tier(long note) {
-        return (int) (note >>> TIER_SHIFT) & 0xFF;
+    long id(int row) {
+        return rows[row * FIELDS + ID];
     }
 
-    static int city(long note) {
-        return (int) (note >>> CITY_SHIFT) - 1;
+    int slot(int row) {
+        return (int) rows[row * FIELDS + TRAITS];
     }
 
-    /** {@link #NONE} unless the query in that row was routine in that tick. */
-    long at(int row, long tick) {
-        return (int) notes[row] == (int) tick ? notes[row] : NONE;
+    int k(int row) {
+        return (int) (rows[row * FIELDS + TRAITS] >>> K_SHIFT) & SEVEN_BITS;
     }
 
-    /** For the thread that has the query. */
-    void note(LocalQuery local, long tick) {
-        boolean routine = present != null
-                && local.isRoutine(tick, period)
-                && local.isOwnUnder(present)
-                && (coming == null || local.isOwnUnder(coming))
-                && local.city < MOST_CITIES
-                && !FairShares.looksAgainAt(local, tick);
-        notes[local.row] = routine
-                ? (local.city + 1L) << CITY_SHIFT
-                        | (long) local.tier << TIER_SHIFT
-                        | (long) local.k << K_SHIFT
-                        | Integer.toUnsignedLong((int) tick)
-                : NONE;
+    int tier(int row) {
+        return (int) (rows[row * FIELDS + TRAITS] >>> TIER_SHIFT) & SEVEN_BITS;
     }
 
-    /** Call it when anything but a search or a survey has changed the query. */
-    void drop(LocalQuery local) {
-        notes[local.row] = NONE;
+    int city(int row) {
+        return (char) (rows[row * FIELDS + TRAITS] >>> CITY_SHIFT) - 1;
     }
 
-    void dropAll() {
-        Arrays.fill(notes, NONE);
+    Watch watch(int row) {
+        return Objects.requireNonNull(watches[row]);
+    }
+
+    /** The place in a row of the centre for these owners. */
+    int centreField(Owners owners) {
+        return CENTRES + (int) (Math.floorDiv(owners.epoch(), period) & 1);
+    }
+
+    long centre(int row, int centreField) {
+        return rows[row * FIELDS + centreField];
+    }
+
+    void searched(int row, long tick) {
+        rows[row * FIELDS + TICK] = tick;
+    }
+
+    /** Takes the query if it is routine, and was last searched in that tick. */
+    @SuppressWarnings("ReferenceEquality")
+    void offer(LocalQuery local, long tick) {
+        if (present == null
+                || !local.isRoutine(tick, period)
+                || !local.isOwnUnder(present)
+                || (coming != null && !local.isOwnUnder(coming))
+                || local.city >= MOST_CITIES) {
+            return;
+        }
+        int at = local.row * FIELDS;
+        rows[at + TICK] = tick;
+        rows[at + ID] = local.id;
+        rows[at + TRAITS] = (local.city + 1L) << CITY_SHIFT | (long) local.tier << TIER_SHIFT | (long) local.k << K_SHIFT | local.slot;
+        if (coming != null) {
+            rows[at + centreField(coming)] = local.centres.centre(coming.epoch());
+        }
+        rows[at + centreField(present)] = local.centres.centre(present.epoch());
+        Watch watch = local.beginRoutine();
+        // Storing any reference has the garbage collector look at the array.
+        if (watches[local.row] != watch) {
+            watches[local.row] = watch;
+        }
+    }
+
+    /** Call it before reading or changing a query that may be routine. */
+    void release(LocalQuery local) {
+        int at = local.row * FIELDS;
+        if (rows[at + TRAITS] != 0) {
+            rows[at + TRAITS] = 0;
+            local.endRoutine(rows[at + TICK]);
+        }
+    }
+
+    /** The next pass looks at every query again. */
+    void outdateAll() {
+        for (int at = TRAITS; at < rows.length; at += FIELDS) {
+            rows[at] |= rows[at] == 0 ? 0 : OUTDATED;
+        }
     }
 
     void follow(Owners now, @Nullable Owners later) {
         if (!knows(now) || (later != null && !knows(later))) {
-            dropAll();
+            outdateAll();
         }
         present = now;
         coming = later;
@@ -81,18 +140,24 @@ final class Routines {
                 || (coming != null && coming.serial() == owners.serial());
     }
 
-    void reserve(int rows) {
-        if (rows > notes.length) {
-            notes = Arrays.copyOf(notes, rows);
+    void reserve(int count) {
+        if (count > watches.length) {
+            rows = Arrays.copyOf(rows, count * FIELDS);
+            watches = Arrays.copyOf(watches, count);
         }
     }
 
-    /** Each of so many rows takes the note of the row that the order names. */
-    void reorder(int[] order, int count, int rows) {
-        long[] before = notes;
-        notes = new long[rows];
+    /** Each of so many rows takes what the row that the order names has. There is then room for the second number. */
+    void reorder(int[] order, int count, int room) {
+        long[] oldRows = rows;
+        @Nullable Watch[] oldWatches = watches;
+        rows = new long[room * FIELDS];
+        watches = new Watch[room];
         for (int row = 0; row < count; row++) {
-            notes[row] = before[order[row]];
+            for (int field = 0; field < FIELDS; field++) {
+                rows[row * FIELDS + field] = oldRows[order[row] * FIELDS + field];
+            }
+            watches[row] = oldWatches[order[row]];
         }
     }
 }

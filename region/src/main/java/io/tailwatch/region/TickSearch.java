@@ -90,6 +90,7 @@ public final class TickSearch {
 
     private final int size;
     private final Routines routines;
+    private final int centreField;
     private final Findings findings;
     private final Prefetch prefetch = new Prefetch();
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
@@ -102,6 +103,7 @@ public final class TickSearch {
     /** @param ranked by {@link #rankOf} */
     TickSearch(Scope here, WorkQueue workQueue, Survey ranked, Routines routines) {
         this.routines = routines;
+        centreField = routines.centreField(here.owners);
         this.here = here;
         this.workQueue = workQueue;
         isBrokenOff = workQueue::isBrokenOff;
@@ -332,32 +334,54 @@ public final class TickSearch {
     private Batch batchFor(IntList indexes) {
         int matches = 0;
         for (int i = 0; i < indexes.size(); i++) {
-            matches += queries[indexes.getInt(i)].k;
+            int index = indexes.getInt(i);
+            matches += isRoutine(index) ? routines.k(index) : queries[index].k;
         }
         return new Batch(indexes.size(), matches);
     }
 
-    private void searchAll(IntList indexes) {
-        Batch batch = batchFor(indexes);
-        List<Watch> watches = new ArrayList<>(indexes.size());
+    private boolean isRoutine(int index) {
+        return routines.has(index, here.tick - 1);
+    }
+
+    private void expect(IntList indexes) {
         long words = 0;
         for (int i = 0; i < indexes.size(); i++) {
-            words += queries[indexes.getInt(i)].touch();
+            words += isRoutine(indexes.getInt(i)) ? 0 : queries[indexes.getInt(i)].touch();
         }
         prefetch.keep(words);
+        List<Watch> watches = new ArrayList<>(indexes.size());
         for (int i = 0; i < indexes.size(); i++) {
-            Watch watch = queries[indexes.getInt(i)].watch();
+            int index = indexes.getInt(i);
+            Watch watch = isRoutine(index) ? routines.watch(index) : queries[index].watch();
             if (watch != null) {
                 watches.add(watch);
             }
         }
         here.engine.expect(watches);
+    }
+
+    /** False if it needs more than was done for its whole batch. */
+    private boolean finishRoutine(int index, Batch batch) {
+        Matches best = routines.watch(index).borrow(routines.slot(index));
+        if (best == null || reachesOthers(here.owners.cover().reached(routines.centre(index, centreField), best.bar(routines.k(index), Watch.NO_LIMIT)))) {
+            return false;
+        }
+        routines.searched(index, here.tick);
+        batch.add(index, resultOf(routines.id(index), routines.slot(index), best, here.whole));
+        return true;
+    }
+
+    private void searchAll(IntList indexes) {
+        Batch batch = batchFor(indexes);
+        expect(indexes);
         for (int i = 0; i < indexes.size() && !workQueue.isBrokenOff(); i++) {
             int index = indexes.getInt(i);
-            Matches lent = queries[index].borrow(here.watches, here.tick);
-            if (lent != null) {
-                conclude(index, lent, Watch.NO_LIMIT, batch);
-            } else if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
+            if (isRoutine(index) && finishRoutine(index, batch)) {
+                continue;
+            }
+            routines.release(queries[index]);
+            if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
                 ranks[index] = rankOf(queries[index], here);
                 addSearch(ranks[index], inBatch(own -> search(index, own)));
             } else {
@@ -380,16 +404,12 @@ public final class TickSearch {
     }
 
     private void search(int index, long guessDm, Batch batch) {
-        Matches foundHere = queries[index].search(here.watches, here.tick, guessDm, isBrokenOff);
-        if (foundHere != null) {
-            conclude(index, foundHere, guessDm, batch);
-        }
-    }
-
-    /** It does not keep the matches, which may be borrowed. */
-    private void conclude(int index, Matches foundHere, long guessDm, Batch batch) {
         LocalQuery local = queries[index];
         int k = local.k;
+        Matches foundHere = local.search(here.watches, here.tick, guessDm, isBrokenOff);
+        if (foundHere == null) {
+            return;
+        }
         PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
             merge(pending, foundHere, 0, here.whole, batch);
@@ -425,7 +445,7 @@ public final class TickSearch {
         int[] reached = local.trail == null
                 ? here.owners.reached(local, limitDm)
                 : here.owners.reached(local.trail.places(), here.tick, limitDm);
-        if (reached.length == 0 || (reached.length == 1 && reached[0] == here.server)) {
+        if (!reachesOthers(reached)) {
             return null;
         }
         Probe probe = probeOf(local, limitDm);
@@ -435,6 +455,10 @@ public final class TickSearch {
                 Arrays.stream(reached).filter(other -> other != here.server).toArray());
         unsent.add(pending);
         return pending;
+    }
+
+    private boolean reachesOthers(int[] reached) {
+        return reached.length > 1 || (reached.length == 1 && reached[0] != here.server);
     }
 
     private Probe probeOf(LocalQuery local, long limitDm) {
@@ -486,18 +510,19 @@ public final class TickSearch {
         if (here.next != null && local.extraNanos > 0 && local.trail == null) {
             giveNotice(local, here.next, best.bar(local.k, Watch.NO_LIMIT));
         }
-        routines.note(local, here.tick);
-        int silentTicks = here.engine.silentTicks(local.slot);
-        batch.add(
-                index,
-                new Result(
-                        local.id,
-                        here.tick,
-                        whole ? Status.EXACT : Status.INCOMPLETE,
-                        silentTicks,
-                        best.vehicles(),
-                        best.scoresDm(),
-                        best.silentTicks(),
-                        best.lagTicks()));
+        routines.offer(local, here.tick);
+        batch.add(index, resultOf(local.id, local.slot, best, whole));
+    }
+
+    private Result resultOf(long query, int riderSlot, Matches best, boolean whole) {
+        return new Result(
+                query,
+                here.tick,
+                whole ? Status.EXACT : Status.INCOMPLETE,
+                here.engine.silentTicks(riderSlot),
+                best.vehicles(),
+                best.scoresDm(),
+                best.silentTicks(),
+                best.lagTicks());
     }
 }

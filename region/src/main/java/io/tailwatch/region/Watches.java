@@ -39,6 +39,9 @@ final class Watches {
         private final long[] leftOut;
         private long usedTick;
 
+        /** By one of the {@link Routines}, whose searches do not say that they use it. */
+        boolean held;
+
         /** The limit of the last probe. */
         long probedDm = Watch.NO_LIMIT;
 
@@ -90,7 +93,7 @@ final class Watches {
         }
 
         boolean idleAt(long tick) {
-            return tick - usedTick > IDLE_TICKS;
+            return tick - usedTick > IDLE_TICKS && !held;
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.Arrays;
 public final class ByteWriter {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** In each of eight bytes, the bit that says that another follows. */
     static final long MORE_BITS = 0x8080_8080_8080_8080L;
@@ -55,13 +55,16 @@ public final class ByteWriter {
 
     /** As {@link #unsigned}, where there is room for any number, all of which it may write over. It gives the place after the number. */
     static int put(long value, byte[] out, int at) {
-        if (value >>> 14 != 0) {
+        if (value >>> 28 != 0) {
             return value >= 1L << 49 ? putWide(value, out, at) : putInTurn(value, out, at);
         }
-        // Between one byte and two, a branch would often be mispredicted.
-        int more = (0x7F - (int) value) >>> 31;
-        SHORTS.set(out, at, (short) ((value & 0x7F) | more << 7 | (value >> 7) << Byte.SIZE));
-        return at + 1 + more;
+        // A branch on the length would often be mispredicted.
+        int low = (int) value;
+        int further = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(low | 1)) / 7;
+        int spread = (low & 0x3FFF) | (low & 0xFFF_C000) << 2;
+        spread = (spread & 0x7F_007F) | (spread & 0x3F80_3F80) << 1;
+        INTS.set(out, at, spread | (int) MORE_BITS & ((1 << further * Byte.SIZE) - 1));
+        return at + 1 + further;
     }
 
     private static int putInTurn(long value, byte[] out, int start) {

@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.BloomFilter;
 import io.tailwatch.paths.store.HeapBytes;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Results that can be found without being decoded: a head that is the caller's, the records of some {@link ResultRun}s, a hash
- * table with linear probing, and its number of slots. A slot is 0, or else this little-endian int64:
+ * table with linear probing, a Bloom filter of its keys, and the table's number of slots. A slot is 0, or else this little-endian int64:
  *
  * <pre>
  * a set bit | 31 bits its query's key | 32 bits where the record's length is
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 record PackedResults(Scratch.Copy bytes) {
     private static final int FIXED_BYTES = 512;
     private static final int SLOTS_A_READ = 512;
+
+    /** So many have six keys, and then about one other in fifty passes. */
+    private static final int SLOTS_A_FILTER_WORD = 9;
+
+    /** Looking a key up in a file takes as long as reading this much of the filter. */
+    private static final int FILTER_WORDS_A_LOOKUP = 64;
 
     static long slotOf(int key, int start) {
         return Long.MIN_VALUE | (long) key << Integer.SIZE | start;
@@ -36,12 +43,13 @@ record PackedResults(Scratch.Copy bytes) {
     static PackedResults of(byte[] head, List<ResultRun> runs, int leastBytes) {
         int results = runs.stream().mapToInt(ResultRun::size).sum();
         long[] slots = new long[Math.max(results * 3 / 2 + 1, leastBytes / Long.BYTES)];
-        int tableBytes = (slots.length + 1) * Long.BYTES;
+        long[] filter = new long[filterWords(slots.length)];
+        int tableBytes = (slots.length + filter.length + 1) * Long.BYTES;
         int recordBytes = runs.stream().mapToInt(ResultRun::bytes).sum();
         ByteWriter out =
                 ByteWriter.ofSize(head.length + recordBytes + tableBytes).raw(head, 0, head.length);
         for (ResultRun run : runs) {
-            enter(run.slots, out.size(), slots);
+            enter(run.slots, out.size(), slots, filter);
             run.moveTo(out);
         }
         int table = out.extend(tableBytes);
@@ -50,13 +58,20 @@ record PackedResults(Scratch.Copy bytes) {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .asLongBuffer()
                 .put(slots)
+                .put(filter)
                 .put(slots.length);
         return new PackedResults(new HeapBytes(out.toArray()));
     }
 
-    private static void enter(LongArrayList ofRun, int runStart, long[] slots) {
+    private static int filterWords(int slots) {
+        return Math.ceilDiv(slots, SLOTS_A_FILTER_WORD);
+    }
+
+    private static void enter(LongArrayList ofRun, int runStart, long[] slots, long[] filter) {
         for (int i = 0; i < ofRun.size(); i++) {
-            int at = BloomFilter.placeOf(keyIn(ofRun.getLong(i)), slots.length);
+            int key = keyIn(ofRun.getLong(i));
+            filter[BloomFilter.placeOf(key, filter.length)] |= BloomFilter.bitsOf(key);
+            int at = BloomFilter.placeOf(key, slots.length);
             while (slots[at] != 0) {
                 at = next(at, slots.length);
             }
@@ -71,10 +86,10 @@ record PackedResults(Scratch.Copy bytes) {
     /** Finds at least the records with these keys. It goes through the keys or the slots, whichever is less work. */
     Selection select(QueryKeys keys) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
-        int table = bytes.length() - (slots + 1) * Long.BYTES;
+        int table = bytes.length() - (slots + filterWords(slots) + 1) * Long.BYTES;
         LongArrayList found = keys.isAll() || keys.size() > slots / 4
                 ? sift(keys.filter(), table, slots)
-                : lookUp(keys, table, slots);
+                : lookUp(likely(keys, table + slots * Long.BYTES, filterWords(slots)), table, slots);
         int size = 0;
         // A loop of its own, so that the records' cache misses overlap.
         for (int i = 0; i < found.size(); i++) {
@@ -86,10 +101,25 @@ record PackedResults(Scratch.Copy bytes) {
         return new Selection(bytes, found, size);
     }
 
-    private LongArrayList lookUp(QueryKeys keys, int table, int slots) {
-        LongArrayList found = new LongArrayList(keys.size());
+    /** A tick has dozens of parts, so nearly all keys are another's. */
+    private IntArrayList likely(QueryKeys keys, int filterAt, int words) {
+        boolean few = keys.size() * FILTER_WORDS_A_LOOKUP < words;
+        HeapBytes filter = new HeapBytes(new byte[few ? 0 : words * Long.BYTES]);
+        bytes.read(filterAt, filter.array(), 0, filter.length());
+        IntArrayList likely = new IntArrayList();
         for (int i = 0; i < keys.size(); i++) {
             int key = keys.get(i);
+            if (few || (~filter.longAt(BloomFilter.placeOf(key, words) * Long.BYTES) & BloomFilter.bitsOf(key)) == 0) {
+                likely.add(key);
+            }
+        }
+        return likely;
+    }
+
+    private LongArrayList lookUp(IntArrayList keys, int table, int slots) {
+        LongArrayList found = new LongArrayList(keys.size());
+        for (int i = 0; i < keys.size(); i++) {
+            int key = keys.getInt(i);
             long slot;
             for (int at = BloomFilter.placeOf(key, slots);
                     (slot = bytes.longAt(table + at * Long.BYTES)) != 0;
