@@ -225,7 +225,7 @@ final class DeliveryBatch {
         long left = room.mostEventBytes();
         for (EventDraft draft : drafts) {
             long nameBytes = draft.nameBytes();
-            PackedEvent event = nameBytes > left ? null : draft.finish(nameBytes);
+            PackedEvent event = nameBytes > left ? null : draft.finish();
             if (event == null || event.names().mayExceed(left)) {
                 break;
             }

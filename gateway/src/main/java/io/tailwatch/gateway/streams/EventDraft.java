@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.Objects;
+import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
@@ -34,32 +36,46 @@ final class EventDraft {
     /** One for each result, or none if no query has a name. */
     private final List<StandingQuery> queries;
 
-    private final @Nullable TickNames tick;
+    /** Of the matches, then for each result of the vehicles that its query names. Null if no vehicle has a name. */
+    private final @Nullable FoundNames names;
 
-    /** The matches' numbers, then for each result those that its query names. */
-    private final long[] numbers;
-
-    private final int matches;
-
-    /** By number, null while it is missing. */
-    private final byte[] @Nullable [] names;
-
-    private int missing;
+    private final boolean hasNames;
+    private final Prefetch prefetch = new Prefetch();
 
     /** @param tick null if no vehicle has a name in it */
     EventDraft(PackedEvent event, List<StandingQuery> queries, @Nullable TickNames tick, boolean namesVehicles) {
         this.event = event;
         this.queries = queries;
-        this.tick = tick;
-        long[] vehicles = tick != null && namesVehicles ? event.vehicles() : NO_NUMBERS;
-        matches = vehicles.length;
-        numbers = tick == null || queries.isEmpty() ? vehicles : withThoseOfQueries(vehicles);
-        names = new byte[numbers.length][];
+        hasNames = tick != null;
+        long[] vehicles = hasNames && namesVehicles ? event.vehicles() : NO_NUMBERS;
+        names = tick == null
+                ? null
+                : new FoundNames(queries.isEmpty() ? vehicles : withThoseOfQueries(vehicles), vehicles.length, tick);
+    }
+
+    /** A query's names are several objects away from it. Each loop follows one step of the way for all, so that their cache misses overlap. */
+    private QueryNames[] fetchQueryNames(boolean withTexts) {
+        QueryNames[] all = new QueryNames[queries.size()];
+        for (int i = 0; i < all.length; i++) {
+            all[i] = queries.get(i).query().names();
+        }
+        String[] texts = new String[2 * all.length];
+        for (int i = 0; i < all.length; i++) {
+            texts[2 * i] = Objects.requireNonNullElse(all[i].query(), " ");
+            texts[2 * i + 1] = Objects.requireNonNullElse(all[i].rider(), " ");
+        }
+        long words = 0;
+        for (int i = 0; withTexts && i < texts.length; i++) {
+            words += texts[i].isEmpty() ? 0 : texts[i].charAt(texts[i].length() - 1);
+        }
+        prefetch.keep(words);
+        return all;
     }
 
     private long[] withThoseOfQueries(long[] vehicles) {
         LongArrayList all = new LongArrayList(vehicles.length + queries.size());
         all.addElements(0, vehicles);
+        var _ = fetchQueryNames(false);
         for (int result = 0; result < queries.size(); result++) {
             Query query = queries.get(result).query();
             if (checksRider(result, query)) {
@@ -73,11 +89,11 @@ final class EventDraft {
     }
 
     private boolean checksRider(int result, Query query) {
-        return tick != null && query.names().rider() != null && event.hasRider(result);
+        return hasNames && query.names().rider() != null && event.hasRider(result);
     }
 
     private boolean checksExcluded(int result, Query query) {
-        return tick != null && !query.names().exclude().isEmpty() && event.hasRider(result);
+        return hasNames && !query.names().exclude().isEmpty() && event.hasRider(result);
     }
 
     long tick() {
@@ -85,72 +101,56 @@ final class EventDraft {
     }
 
     boolean lacksNames() {
-        return missing > 0;
+        return names != null && names.lacksAny();
     }
 
     void forEachMissing(LongConsumer action) {
-        for (int i = 0; i < numbers.length; i++) {
-            if (names[i] == null) {
-                action.accept(numbers[i]);
-            }
+        if (names != null) {
+            names.forEachMissing(action);
         }
     }
 
     /** The first step. */
     void fillFrom(NameCache cache) {
-        if (tick == null || numbers.length == 0) {
-            return;
-        }
-        cache.find(numbers, names);
-        for (int i = 0; i < numbers.length; i++) {
-            byte[] name = names[i];
-            if (!Names.mayHaveName(numbers[i])) {
-                names[i] = CachedName.NONE;
-            } else if (name == null || !tick.fits(name, numbers[i])) {
-                names[i] = null;
-                missing++;
-            }
+        if (names != null) {
+            names.fillFrom(cache);
         }
     }
 
-    /** @param answers gives what shards have said of a number, for any ticks */
+    /** See {@link FoundNames#fillFrom(LongFunction)}. */
     void fillFrom(LongFunction<List<byte[]>> answers) {
-        for (int i = 0; tick != null && missing > 0 && i < numbers.length; i++) {
-            if (names[i] == null) {
-                for (byte[] answer : answers.apply(numbers[i])) {
-                    names[i] = tick.fits(answer, numbers[i]) ? answer : names[i];
-                }
-                missing -= names[i] == null ? 0 : 1;
-            }
+        if (names != null) {
+            names.fillFrom(answers);
         }
     }
 
-    /** What the names of its matches take, before they are copied. */
+    /** What the names of its matches take in its event. */
     long nameBytes() {
-        long bytes = 0;
-        for (int i = 0; i < matches; i++) {
-            int length = names[i] == null ? 0 : CachedName.length(names[i]);
-            bytes += length + (length < 0x80 ? 1 : 2);
-        }
-        return bytes;
+        return names == null ? 0 : names.matchBytes();
     }
 
     /** A result that lacks a name is incomplete. */
-    PackedEvent finish(long nameBytes) {
-        if (numbers.length == 0 && queries.isEmpty()) {
+    PackedEvent finish() {
+        if (nameBytes() == 0 && queries.isEmpty()) {
             return event;
         }
         BitSet incomplete = new BitSet();
         BitSet ofAnother = new BitSet();
-        if (missing > 0 && matches > 0) {
-            markThoseWithoutNames(incomplete);
+        if (names != null && names.lacksAny()) {
+            markThoseWithoutNames(names, incomplete);
         }
-        List<QueryNames> queryNames = new ArrayList<>(queries.size());
-        for (int result = 0, at = matches; result < queries.size(); result++) {
+        List<QueryNames> queryNames = Arrays.asList(fetchQueryNames(true));
+        List<byte @Nullable []> holders = names == null ? List.of() : names.ofOthers();
+        long words = 0;
+        for (int i = 0; i < holders.size(); i++) {
+            byte[] holder = holders.get(i);
+            words += holder == null ? 0 : holder[holder.length - 1];
+        }
+        prefetch.keep(words);
+        for (int result = 0, at = 0; result < queries.size(); result++) {
             Query query = queries.get(result).query();
-            queryNames.add(query.names());
             if (checksRider(result, query)) {
-                byte[] holder = names[at++];
+                byte[] holder = holders.get(at++);
                 if (holder == null) {
                     incomplete.set(result);
                 } else if (isAnother(holder, query.names().rider())) {
@@ -158,7 +158,7 @@ final class EventDraft {
                 }
             }
             for (int i = checksExcluded(result, query) ? query.exclude().size() : 0; i > 0; i--) {
-                byte[] holder = names[at++];
+                byte[] holder = holders.get(at++);
                 if (holder == null || isWronglyExcluded(holder, query.names().exclude())) {
                     incomplete.set(result);
                 }
@@ -166,30 +166,16 @@ final class EventDraft {
         }
         // A rider who is not live has no matches to lack anything of.
         incomplete.andNot(ofAnother);
-        PackedEvent named = event.incomplete(incomplete).named(new EventNames(queryNames, vehicleNames(nameBytes)));
+        PackedEvent named = event.incomplete(incomplete).named(new EventNames(queryNames, names == null ? EventNames.NONE.vehicles() : names.ofMatches()));
         return ofAnother.isEmpty() ? named : withoutRiders(named, ofAnother);
     }
 
-    private void markThoseWithoutNames(BitSet incomplete) {
-        for (int result = 0, at = 0; result < event.results(); result++) {
-            for (int end = at + ResultCodec.matchesOf(event.records(), event.starts()[result]); at < end; at++) {
-                if (names[at] == null) {
-                    incomplete.set(result);
-                }
-            }
+    private void markThoseWithoutNames(FoundNames found, BitSet incomplete) {
+        BitSet missing = found.missingMatches();
+        for (int result = 0, from = 0, to; result < event.results(); result++, from = to) {
+            to = from + ResultCodec.matchesOf(event.records(), event.starts()[result]);
+            incomplete.set(result, !missing.get(from, to).isEmpty());
         }
-    }
-
-    private byte[] vehicleNames(long nameBytes) {
-        if (nameBytes == matches) {
-            return EventNames.NONE.vehicles();
-        }
-        ByteWriter out = ByteWriter.ofSize(Math.toIntExact(nameBytes));
-        for (int i = 0; i < matches; i++) {
-            byte[] name = names[i] == null ? CachedName.NONE : names[i];
-            out.unsigned(CachedName.length(name)).raw(name, CachedName.NAME_AT, CachedName.length(name));
-        }
-        return out.toArray();
     }
 
     private static boolean isAnother(byte[] holder, @Nullable String name) {

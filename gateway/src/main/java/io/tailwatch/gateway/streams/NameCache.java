@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.engine.store.Prefetch;
+import java.util.Arrays;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,14 @@ final class NameCache {
      * @param tags a byte for each place, 0 if it is free. It is only a hint, since a writer may be at work.
      */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Table(long[] tags, AtomicReferenceArray<byte @Nullable []> entries) {
+    private record Table(long[] tags, byte[] @Nullable [] entries) {
+        /** For a reader. An atomic array would check each entry's class, and so wait for one cache miss after another. */
+        byte @Nullable [] at(int place) {
+            byte[] entry = entries[place];
+            VarHandle.acquireFence();
+            return entry;
+        }
+
         int setOf(long number) {
             return (int) number & (tags.length - 1);
         }
@@ -41,7 +51,7 @@ final class NameCache {
         int placeOf(long number) {
             int set = setOf(number);
             for (long ways = waysWith(set, tagOf(number)); ways != 0; ways &= ways - 1) {
-                byte[] entry = entries.getAcquire(firstOf(set, ways));
+                byte[] entry = at(firstOf(set, ways));
                 if (entry != null && CachedName.number(entry) == number) {
                     return firstOf(set, ways);
                 }
@@ -59,7 +69,7 @@ final class NameCache {
         }
 
         long throughTickAt(int place) {
-            byte[] entry = entries.getAcquire(place);
+            byte[] entry = at(place);
             return entry == null ? Long.MAX_VALUE : CachedName.throughTick(entry);
         }
     }
@@ -100,26 +110,42 @@ final class NameCache {
     }
 
     /**
-     * For each number its entry, for whatever ticks, or null. Each step is a short loop of its own over all of them, so that
+     * For each of so many numbers its entry, for whatever ticks, or null. Each step is a short loop of its own over all of them, so that
      * many cache misses are under way at once.
      */
-    void find(long[] numbers, byte[] @Nullable [] found) {
+    void find(long[] numbers, int from, int count, byte[] @Nullable [] found, Prefetch prefetch) {
         Table known = table;
         if (known == null) {
+            Arrays.fill(found, null);
             return;
         }
-        int[] places = new int[numbers.length];
-        for (int i = 0; i < numbers.length; i++) {
-            int set = known.setOf(numbers[i]);
-            places[i] = Table.firstOf(set, known.waysWith(set, Table.tagOf(numbers[i])));
+        long[] tags = known.tags;
+        int[] places = new int[count];
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            words += tags[known.setOf(numbers[from + i])];
         }
-        for (int i = 0; i < numbers.length; i++) {
-            found[i] = known.entries.getAcquire(places[i]);
+        for (int i = 0; i < count; i++) {
+            int set = known.setOf(numbers[from + i]);
+            places[i] = Table.firstOf(set, known.waysWith(set, Table.tagOf(numbers[from + i])));
         }
-        for (int i = 0; i < numbers.length; i++) {
-            if (found[i] == null || CachedName.number(found[i]) != numbers[i]) {
-                int place = known.placeOf(numbers[i]);
-                found[i] = place < 0 ? null : known.entries.getAcquire(place);
+        byte[] @Nullable [] entries = known.entries;
+        for (int i = 0; i < count; i++) {
+            words += entries[places[i]] == null ? 0 : 1;
+        }
+        for (int i = 0; i < count; i++) {
+            found[i] = entries[places[i]];
+        }
+        VarHandle.acquireFence();
+        for (int i = 0; i < count; i++) {
+            byte[] entry = found[i];
+            words += entry == null ? 0 : entry[entry.length - 1];
+        }
+        prefetch.keep(words);
+        for (int i = 0; i < count; i++) {
+            if (found[i] == null || CachedName.number(found[i]) != numbers[from + i]) {
+                int place = known.placeOf(numbers[from + i]);
+                found[i] = place < 0 ? null : known.at(place);
             }
         }
     }
@@ -129,7 +155,7 @@ final class NameCache {
         Table known = table;
         if (known == null) {
             int places = placesWithin(mostBytes);
-            known = new Table(new long[places / WAYS], new AtomicReferenceArray<>(places));
+            known = new Table(new long[places / WAYS], new byte[places][]);
             table = known;
         }
         for (byte[] entry : entries) {
@@ -143,12 +169,12 @@ final class NameCache {
     private void put(Table known, byte[] entry) {
         long number = CachedName.number(entry);
         int place = known.placeOf(number);
-        byte[] old = place < 0 ? null : known.entries.getPlain(place);
+        byte[] old = place < 0 ? null : known.entries[place];
         if (old == null || CachedName.fromTick(old) <= CachedName.fromTick(entry)) {
             set(known, place < 0 ? newPlace(known, known.setOf(number)) : place, entry);
         }
         while (heldBytes(known) > mostBytes && names > 0) {
-            hand = (hand + 1) % known.entries.length();
+            hand = (hand + 1) % known.entries.length;
             set(known, hand, null);
         }
     }
@@ -163,10 +189,11 @@ final class NameCache {
     }
 
     private void set(Table known, int place, byte @Nullable [] entry) {
-        byte[] old = known.entries.getPlain(place);
+        byte[] old = known.entries[place];
         names += (entry == null ? 0 : 1) - (old == null ? 0 : 1);
         nameBytes += (entry == null ? 0 : CachedName.length(entry)) - (old == null ? 0 : CachedName.length(old));
-        known.entries.setRelease(place, entry);
+        VarHandle.releaseFence();
+        known.entries[place] = entry;
         int shift = Byte.SIZE * (place % WAYS);
         long tag = entry == null ? 0 : Table.tagOf(CachedName.number(entry));
         known.tags[place / WAYS] = (known.tags[place / WAYS] & ~(0xFFL << shift)) | (tag << shift);
@@ -175,7 +202,7 @@ final class NameCache {
     /** Forgets the names that hold no tick from this one on. */
     void dropBefore(long tick) {
         Table known = table;
-        for (int place = 0; known != null && place < known.entries.length(); place++) {
+        for (int place = 0; known != null && place < known.entries.length; place++) {
             if (known.throughTickAt(place) < tick) {
                 dropIfBefore(known, place, tick);
             }
@@ -200,7 +227,7 @@ final class NameCache {
     }
 
     private long heldBytes(Table known) {
-        return (long) PLACE_BYTES * known.entries.length()
+        return (long) PLACE_BYTES * known.entries.length
                 + (long) (ARRAY_HEADER_BYTES + CachedName.NAME_AT) * names
                 + nameBytes;
     }

@@ -33,6 +33,8 @@ final class NameLookups {
     /** A reply is then 8 MB at most. */
     private static final int MOST_A_QUESTION = 8192;
 
+    private static final int MANY_NAMES = 128;
+
     private static final long REVIEW_MILLIS = 30;
     private static final Duration LAST_ANSWER = Duration.ofSeconds(2);
     private static final Duration SWEEP = Duration.ofSeconds(30);
@@ -154,11 +156,17 @@ final class NameLookups {
                 i -> CachedName.of(
                         question.numbers[i],
                         held.fromTick(),
-                        names.has(i) ? held.throughTicks()[i] : question.tick,
+                        names.has(i) ? keptThrough(question, i, held.throughTicks()[i]) : question.tick,
                         names.array(),
                         names.start(i),
                         names.length(i)));
         return entries;
+    }
+
+    /** Many names that came together, as into an empty cache, would all be asked for again in one tick. So each loses up to half of its time. */
+    private static long keptThrough(Question question, int index, long throughTick) {
+        long spread = question.numbers.length < MANY_NAMES ? 1 : (throughTick - question.tick) / 2 + 1;
+        return throughTick - Math.floorMod(question.numbers[index] >>> Byte.SIZE, spread);
     }
 
     /** A name is not kept once no resume can need it. On the loop. */

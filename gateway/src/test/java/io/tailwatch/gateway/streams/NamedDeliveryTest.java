@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.engine.store.Prefetch;
 import static io.tailwatch.gateway.streams.SteppedGateway.SHARDS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
 import static io.tailwatch.gateway.streams.SteppedGateway.WALL;
@@ -292,7 +293,7 @@ class NamedDeliveryTest {
             assertThat(cache.bytes()).isLessThanOrEqualTo(100_000);
         }
         byte[][] found = new byte[numbers.length][];
-        cache.find(numbers, found);
+        cache.find(numbers, 0, numbers.length, found, new Prefetch());
 
         var tick = new TickNames(gateway.cluster, SHARDS, 5);
         int[] hits = IntStream.range(0, found.length)

@@ -50,6 +50,18 @@ public final class ByteReader {
         return (low & 0xFFF_FFFFL) | (low & 0xFFF_FFFF_0000_0000L) >>> 4 | high << 56;
     }
 
+    /** Passes over two numbers, with no loop if they are short. */
+    void skipTwo() {
+        long ends = bytes.length - at < Long.BYTES ? 0 : ~(long) LONGS.get(bytes, at) & ByteWriter.MORE_BITS;
+        long laterEnds = ends & (ends - 1);
+        if (laterEnds == 0) {
+            unsigned();
+            unsigned();
+        } else {
+            at += Long.numberOfTrailingZeros(laterEnds) / Byte.SIZE + 1;
+        }
+    }
+
     public int unsignedInt() {
         return Math.toIntExact(unsigned());
     }

@@ -34,7 +34,7 @@ final class FeedNames {
     private static void writeVehicles(PackedEvent event, ByteWriter out) {
         long[] vehicles = event.vehicles();
         byte[] names = event.names().vehicles();
-        Places seen = new Places(vehicles.length);
+        Repeats repeats = new Repeats(vehicles);
         ByteReader in = new ByteReader(names);
         out.reserve(names.length + ID_BYTES * vehicles.length + USUAL_QUERY_BYTES * event.results());
         int countAt = out.extend(COUNT_BYTES);
@@ -42,7 +42,7 @@ final class FeedNames {
         for (long vehicle : vehicles) {
             int length = in.unsignedInt();
             int from = in.skip(length);
-            if (length > 0 && seen.add(vehicle, count)) {
+            if (length > 0 && repeats.isFirst(vehicle)) {
                 out.unsigned(vehicle).unsigned(length).raw(names, from, length);
                 count++;
             }
@@ -110,6 +110,38 @@ final class FeedNames {
             }
         }
         return names;
+    }
+
+    /** Tells the first time of each id in a list. Most come once, and share their bit of a small set with no other. */
+    private static final class Repeats {
+        private static final int IDS_A_WORD = 4;
+
+        private final long[] shared;
+        private final Places seen;
+
+        Repeats(long[] ids) {
+            long[] taken = new long[Integer.highestOneBit(ids.length / IDS_A_WORD + 1) << 1];
+            shared = new long[taken.length];
+            int again = 0;
+            for (long id : ids) {
+                int bit = bitOf(id);
+                long before = taken[bit >>> 6] & 1L << bit;
+                shared[bit >>> 6] |= before;
+                again += Long.bitCount(before);
+                taken[bit >>> 6] |= 1L << bit;
+            }
+            seen = new Places(Math.min(ids.length, 2 * again));
+        }
+
+        /** Ask for each of the list in turn. */
+        boolean isFirst(long id) {
+            int bit = bitOf(id);
+            return (shared[bit >>> 6] & 1L << bit) == 0 || seen.add(id, 0);
+        }
+
+        private int bitOf(long id) {
+            return (int) ((id * 0xC2B2_AE3D_27D4_EB4FL) >>> (Integer.SIZE + 1)) & (shared.length * Long.SIZE - 1);
+        }
     }
 
     /** From ids to places in a list, with no boxing: a city's event has half a million. */

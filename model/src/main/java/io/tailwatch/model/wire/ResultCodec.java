@@ -104,8 +104,7 @@ public final class ResultCodec {
         int end = from + in.unsignedInt();
         for (int i = from; i < end; i++) {
             vehicles[i] = in.id();
-            in.unsigned();
-            in.unsigned();
+            in.skipTwo();
             if (hasLags) {
                 in.unsigned();
             }
