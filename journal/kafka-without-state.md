@@ -16,11 +16,27 @@ Every delivery of a record must have the same `as_of`. A stated `time` is used t
 | A rank for each ride and millisecond, in the sink's memory | Not built. A restart loses the ranks unless offsets are held back, and nothing says for how long: timestamps need not rise within a partition. |
 | **The partition and offset go to the cluster, beside the time** | The id's row keeps each partition's last, at about 15 bytes. A ride has ended if any of those is an end. No time is altered. One partition's alone [was not enough](bugs/queries/tie-of-two-partitions-goes-by-arrival.md). |
 
-A record does not say which making of its topic it is from. So if a topic returns with lower offsets, between a start and an end of one millisecond, that end is a dead letter.
-
 No single number can order both cases, and two were tried before that was seen. Another wrong guess was that the time must stay within its millisecond, which has only a million nanoseconds. An end that leaves its ride running is a dead letter. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
 
 "Over an hour ahead" is judged against Kafka's timestamp, so that it stays true at a later delivery. If that timestamp is itself so far ahead, only the cluster refuses the record, and a delivery an hour later can count. Brokers refuse such timestamps by default.
+
+## Offsets that go back
+
+A topic that is made again, restored or cut short by an unclean election uses lower offsets again. An end then [lost to its start](bugs/kafka/kafka-end-loses-when-offsets-go-back.md) of the same millisecond.
+From its offset alone, the cluster cannot tell that end from a redelivered one that the id's next start has followed.
+
+| Option | Against it |
+| --- | --- |
+| The topic's id in the partition's number | It misses a topic that is cut short, and a restored broker, which keep their id. Connect gives a record no id, so the sink would have to ask for it, and could give an old record the new one. |
+| The leader's epoch beside the offset | Connect does not pass it on, and a restored broker uses its epochs again |
+| Hold a losing end until the partition is read to its last record, and then send it with no offset | It needs the brokers, and transactions' markers hide the last record. It also ends a ride whose start Kafka has lost, if the end before is read again. |
+| Any end that the cluster has not seen wins | An end that waited for room, or whose request was slow, would beat the start after it |
+| **An end wins if it was read later and has not been seen** | The row also keeps the offsets of that time's earlier ends, and each change carries `read_at`. It needs no id. |
+
+`read_at` is the cluster's time at a record's first attempt, made to rise. A start that waited since before the offsets went back was read before the end, so it loses too.
+
+Two cases cannot be told apart by any rule. An end with the ride, millisecond, partition and offset of an earlier end is taken for that one. And a new start at a lower offset than an end of its millisecond is a tie, which the end wins, since it may be a copy of the start before that end.
+A copy of an end and a start, at lower offsets, ends the ride and starts it again, under a new version. For that a start that wins a tie is let in below the feed's floor.
 
 ## A repeated start
 

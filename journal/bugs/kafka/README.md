@@ -5,6 +5,7 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [kafka-transaction-expired](kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | open |
+| [kafka-end-loses-when-offsets-go-back](kafka-end-loses-when-offsets-go-back.md) | A topic that returns with lower offsets loses an end of its start's millisecond | fixed |
 | [kafka-end-loses-a-tie-across-partitions](kafka-end-loses-a-tie-across-partitions.md) | Offsets of different partitions decide between a ride's start and end | fixed |
 | [kafka-any-429-was-no-room](kafka-any-429-was-no-room.md) | A proxy's 429 made Kafka starts dead letters | fixed |
 | [kafka-arrears](kafka-arrears.md) | The Kafka sink's arrears gave a wrong outcome, and could stop all shards | fixed |

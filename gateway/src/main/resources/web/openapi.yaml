@@ -402,6 +402,7 @@ paths:
                   end: {type: boolean, default: false}
                   partition: {type: integer, format: int64, minimum: 0, description: Of the caller's queue. It goes with `offset`.}
                   offset: {type: integer, format: int64, minimum: 0, description: 'Among changes with one `as_of` and `partition`, the highest is the newest.'}
+                  read_at: {type: integer, format: int64, minimum: 0, description: 'A number that rises with each change that the caller reads from its queue, such as the time. An end that was read later, and has not been seen before, then wins at a lower `offset` too.'}
       responses:
         '200':
           description: One entry for each change, in the same order.

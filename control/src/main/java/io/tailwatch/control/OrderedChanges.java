@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and ends that are ordered by their {@code as_of}. A start applies only if it is newer than its id's row, and
- * an end if it is no older. Within one time and partition, the higher offset is the newer. Every change that is seen, and not turned away for lack of room, stays covered by a row or
+ * an end if it is no older. {@link LastChanges} orders those of one time. Every change that is seen, and not turned away for lack of room, stays covered by a row or
  * by its feed's floor. So no copy of it can apply later. See journal/ordered-changes.md.
  */
 final class OrderedChanges {
@@ -181,7 +181,7 @@ final class OrderedChanges {
                 remember(fingerprint);
                 return ChangeReceipt.refused(id, ChangeOutcome.NAME_TAKEN, QueryBook.nameTaken(id));
             }
-            noteIfLast();
+            noteIfItLoses();
             if (isRepeat()) {
                 return applied();
             }
@@ -213,7 +213,7 @@ final class OrderedChanges {
         private boolean winsTheTie(Row before) {
             LastChanges lasts = tied();
             if (lasts != null && sequence != null && lasts.hasPartitionOf(sequence)) {
-                return lasts.isNews(sequence)
+                return lasts.isNews(sequence, query == null)
                         && (query == null || !lasts.with(sequence, false).hasAnEnd());
             }
             return query == null && (!before.ended() || (!before.lasts().all().isEmpty() && standing == null));
@@ -227,10 +227,13 @@ final class OrderedChanges {
             return row != null && row.asOf() == asOf ? LastChanges.NONE : LastChanges.of(sequence, query == null);
         }
 
-        /** A change that has no effect may still be its partition's last. */
-        private void noteIfLast() {
+        /** A change that has no effect may still be its partition's last, or an end that must be known when it comes again. */
+        private void noteIfItLoses() {
             LastChanges lasts = tied();
-            if (row != null && lasts != null && sequence != null && lasts.isNews(sequence) && !winsTheTie(row)) {
+            if (row != null
+                    && lasts != null
+                    && !winsTheTie(row)
+                    && !lastsAfter().equals(lasts)) {
                 draft.rows = draft.rows.keeping(row.at(row.feed(), asOf, lastsAfter(), row.ended()));
                 draft.noteChange(id);
             }
@@ -267,7 +270,8 @@ final class OrderedChanges {
         }
 
         private ChangeReceipt start(Query wanted) {
-            if (isUnderFloor) {
+            // The floor stands in for forgotten rows, and a start that has won a tie has its own.
+            if (isUnderFloor && tied() == null) {
                 return tooOld();
             }
             if (newest != null && !newest.deleted() && newest.hasBodyOf(wanted)) {

@@ -153,7 +153,7 @@ final class QueryCodec {
         Sequence sequence = change.sequence();
         out.unsigned((query == null ? 0 : STARTS) | (sequence == null ? 0 : SEQUENCED));
         if (sequence != null) {
-            out.unsigned(sequence.partition()).unsigned(sequence.offset());
+            out.unsigned(sequence.partition()).unsigned(sequence.offset()).unsigned(sequence.readAt());
         }
         if (query == null) {
             out.unsigned(change.id());
@@ -170,7 +170,8 @@ final class QueryCodec {
         for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
             long time = codec.readTime(in);
             int flags = in.unsignedInt();
-            Sequence sequence = (flags & SEQUENCED) == 0 ? null : new Sequence(in.unsigned(), in.unsigned());
+            Sequence sequence =
+                    (flags & SEQUENCED) == 0 ? null : new Sequence(in.unsigned(), in.unsigned(), in.unsigned());
             if ((flags & STARTS) == 0) {
                 changes.add(new Change(in.unsigned(), readName(in), codec.readFeed(in), time, null, sequence));
             } else {

@@ -32,6 +32,7 @@ final class RowCodec {
     private int feed;
     private long partition;
     private long offset;
+    private long readAt;
     private LastChanges lasts = LastChanges.NONE;
 
     RowCodec(byte[] bytes) {
@@ -72,13 +73,14 @@ final class RowCodec {
             }
             if (!lasts.isEmpty()) {
                 out.unsigned(lasts.size());
-            }
-            for (LastChanges.Last last : lasts) {
-                Sequence sequence = last.sequence();
-                out.signed(sequence.partition() - before.partition())
-                        .signed(sequence.offset() - before.offset())
-                        .unsigned(last.isEnd() ? 1 : 0);
-                before = sequence;
+                for (LastChanges.Last last : lasts) {
+                    before = write(last.sequence(), before, out);
+                    out.unsigned(last.isEnd() ? 1 : 0);
+                }
+                out.unsigned(row.lasts().formerEnds().size());
+                for (Sequence end : row.lasts().formerEnds()) {
+                    before = write(end, before, out);
+                }
             }
         }
         ByteWriter texts = new ByteWriter(16 * feeds.size()).unsigned(feeds.size());
@@ -87,6 +89,13 @@ final class RowCodec {
                 .block(texts.toArray())
                 .raw(out.array(), 0, out.size())
                 .toArray();
+    }
+
+    private static Sequence write(Sequence sequence, Sequence before, ByteWriter out) {
+        out.signed(sequence.partition() - before.partition())
+                .signed(sequence.offset() - before.offset())
+                .signed(sequence.readAt() - before.readAt());
+        return sequence;
     }
 
     static List<Row> decode(byte[] bytes) {
@@ -110,13 +119,27 @@ final class RowCodec {
             asOf += in.signed();
             feed = in.unsignedInt();
         }
-        lasts = LastChanges.NONE;
-        for (int left = (flags & SEQUENCED) == 0 ? 0 : in.unsignedInt(); left > 0; left--) {
-            partition += in.signed();
-            offset += in.signed();
-            lasts = lasts.with(new Sequence(partition, offset), in.unsigned() == 1);
-        }
+        lasts = (flags & SEQUENCED) == 0 ? LastChanges.NONE : readLasts();
         return true;
+    }
+
+    private LastChanges readLasts() {
+        List<LastChanges.Last> all = new ArrayList<>();
+        for (int left = in.unsignedInt(); left > 0; left--) {
+            all.add(new LastChanges.Last(readSequence(), in.unsigned() == 1));
+        }
+        List<Sequence> formerEnds = new ArrayList<>();
+        for (int left = in.unsignedInt(); left > 0; left--) {
+            formerEnds.add(readSequence());
+        }
+        return new LastChanges(all, formerEnds);
+    }
+
+    private Sequence readSequence() {
+        partition += in.signed();
+        offset += in.signed();
+        readAt += in.signed();
+        return new Sequence(partition, offset, readAt);
     }
 
     long id() {

@@ -33,6 +33,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderedChangesTest {
     private static final long NOW = 1_800_000_000;
@@ -156,6 +158,63 @@ class OrderedChangesTest {
                 assertThat(Rides.standing(log, ride)).isEqualTo(standing);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 99, 100})
+    void anEndThatWasReadLaterWinsThoughItsQueueHasGoneBack(long offset) {
+        Change start = start("ride", "1", NOW).at(new Sequence(0, 100, 10));
+        log.change(NOW, start);
+        log.state = log.restored().state;
+
+        assertThat(outcomes(NOW, end("ride", NOW).at(new Sequence(0, offset, 11)), start))
+                .containsExactly(APPLIED, SUPERSEDED);
+        assertThat(Rides.standing(log, RIDE)).isEmpty();
+    }
+
+    @Test
+    void aStartThatWaitedSinceBeforeItsQueueWentBackRevivesNothing() {
+        log.change(NOW, end("ride", NOW).at(new Sequence(0, 3, 11)));
+        log.change(NOW, start("ride", "1", NOW).at(new Sequence(0, 100, 10)));
+
+        assertThat(Rides.standing(log, RIDE)).isEmpty();
+    }
+
+    @Test
+    void aQueueThatIsReadAgainChangesNothingInWhateverOrderItFirstArrived() {
+        Random random = new Random(4);
+        for (int ride = 0; ride < 200; ride++) {
+            List<Change> written = new ArrayList<>();
+            List<Change> read = new ArrayList<>();
+            for (int offset = 0; offset < 6; offset++) {
+                written.add(random.nextBoolean() ? end("" + ride, NOW) : start("" + ride, "" + random.nextInt(2), NOW));
+                read.add(written.getLast().at(new Sequence(0, offset, 10 + offset)));
+            }
+            Collections.shuffle(read, random);
+            log.change(NOW, read.toArray(Change[]::new));
+            Optional<StandingQuery> standing = Rides.standing(log, ride);
+            assertThat(standing.map(StandingQuery::query))
+                    .isEqualTo(Optional.ofNullable(written.getLast().query()));
+
+            log.state = log.restored().state;
+            for (int offset = 0; offset < written.size(); offset++) {
+                log.change(NOW, written.get(offset).at(new Sequence(0, offset, 20 + offset)));
+                assertThat(Rides.standing(log, ride)).isEqualTo(standing);
+            }
+        }
+    }
+
+    @Test
+    void aCopyOfAQueueAtLowerOffsetsLeavesItsLastStartStandingAlsoUnderTheFloor() {
+        log.change(NOW, end("ride", NOW).at(new Sequence(0, 99, 10)));
+        log.change(NOW, start("ride", "1", NOW).at(new Sequence(0, 100, 11)), end("other", NOW + 1));
+        log.skipTo(NOW + 8000);
+        assertThat(outcomes(NOW + 8000, start("third", "1", NOW))).containsExactly(TOO_OLD);
+
+        log.change(NOW + 8000, end("ride", NOW).at(new Sequence(0, 3, 12)));
+        log.change(NOW + 8000, start("ride", "1", NOW).at(new Sequence(0, 4, 13)));
+
+        assertThat(Rides.standing(log, RIDE)).isPresent();
     }
 
     @Test

@@ -45,6 +45,16 @@ record RideRecord(
         return new Sequence(Names.number(partition + " " + topic), offset);
     }
 
+    RideRecord readAt(long micros) {
+        Sequence read = sequence == null ? null : new Sequence(sequence.partition(), sequence.offset(), micros);
+        return new RideRecord(id, asOf, read, rider, k, measure, exclude);
+    }
+
+    /** Whether it has a sequence that does not yet say when it was read. */
+    boolean lacksReadAt() {
+        return sequence != null && sequence.readAt() == 0;
+    }
+
     boolean ends() {
         return rider == null;
     }

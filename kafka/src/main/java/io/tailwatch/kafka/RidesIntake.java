@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -75,6 +76,7 @@ final class RidesIntake implements Intake {
 
     private @Nullable Future<List<Verdict>> round;
     private boolean isUpgraded;
+    private long lastReadMicros;
     private long nextRoundNanos = System.nanoTime();
     private long nextRetryNanos = System.nanoTime();
 
@@ -146,7 +148,7 @@ final class RidesIntake implements Intake {
         long now = time.nowMillis();
         List<Attempt> attempts = new ArrayList<>();
         while (!due.isEmpty() && attempts.size() < MOST_IN_A_ROUND) {
-            Pending next = due.remove();
+            Pending next = stamped(due.remove(), now);
             if (changes.hasExpired(next.ride, now)) {
                 tally.refuse(next.record, "expired", "it started over " + RidesSink.MAX_HOURS + " ago");
             } else {
@@ -155,6 +157,18 @@ final class RidesIntake implements Intake {
             }
         }
         return attempts.isEmpty() ? null : sender.submit(() -> changes.apply(attempts, time));
+    }
+
+    /**
+     * Records have their first attempts in the order of reading, and keep that place when they are tried again. The cluster's
+     * clock carries the order over to the next task.
+     */
+    private Pending stamped(Pending pending, long nowMillis) {
+        if (!pending.ride.lacksReadAt()) {
+            return pending;
+        }
+        lastReadMicros = Math.max(lastReadMicros + 1, TimeUnit.MILLISECONDS.toMicros(nowMillis));
+        return new Pending(pending.ride.readAt(lastReadMicros), pending.record, pending.takenMillis, pending.givesUp);
     }
 
     private void hear(Future<List<Verdict>> done, long nowMillis) {

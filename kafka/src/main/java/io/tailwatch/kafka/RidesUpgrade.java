@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +45,9 @@ final class RidesUpgrade {
      *
      * @param asOf no earlier mark's record overturns a change with this time
      * @param isSettled whether the latest mark's change was made or refused. If not, its record is delivered again.
+     * @param tiedEnds the earlier ends of the latest mark's millisecond, which the cluster must know if they are read again
      */
-    private record Past(OldState.Mark latest, long asOf, boolean isSettled) {
+    private record Past(OldState.Mark latest, long asOf, boolean isSettled, List<OldState.Mark> tiedEnds) {
         private static final Comparator<OldState.Mark> ORDER = Comparator.<OldState.Mark>comparingLong(
                         mark -> Objects.requireNonNullElse(mark.rank(), mark.millis()))
                 .thenComparing(OldState.Mark::ends)
@@ -53,7 +55,7 @@ final class RidesUpgrade {
 
         static Past of(OldState.Mark mark) {
             long asOf = TimeUnit.MILLISECONDS.toNanos(mark.millis()) + Objects.requireNonNullElse(mark.nanos(), 0L);
-            return new Past(mark, asOf, false);
+            return new Past(mark, asOf, false, List.of());
         }
 
         Past and(Past other) {
@@ -63,11 +65,18 @@ final class RidesUpgrade {
                     && !later.latest.ends()
                     && !Sequence.follows(later.latest.sequence(), earlier.latest.sequence());
             long least = earlier.asOf + (losesATie ? 1 : 0);
-            return new Past(later.latest, Math.max(later.asOf, least), later.isSettled);
+            List<OldState.Mark> ends = Stream.of(earlier.tiedEnds, List.of(earlier.latest), later.tiedEnds)
+                    .flatMap(List::stream)
+                    .filter(mark -> mark.ends()
+                            && mark.millis() == later.latest.millis()
+                            && Sequence.follows(later.latest.sequence(), mark.sequence()))
+                    .distinct()
+                    .toList();
+            return new Past(later.latest, Math.max(later.asOf, least), later.isSettled, ends);
         }
 
         Past settled() {
-            return new Past(latest, asOf, true);
+            return new Past(latest, asOf, true, tiedEnds);
         }
     }
 
@@ -181,8 +190,10 @@ final class RidesUpgrade {
 
         List<Change> changes() {
             List<Change> changes = new ArrayList<>();
-            ofRunning.forEach((id, past) ->
-                    changes.add(past.latest.ends() ? end(past) : start(Objects.requireNonNull(running.get(id)), past)));
+            ofRunning.forEach((id, past) -> {
+                changes.add(past.latest.ends() ? end(past) : start(Objects.requireNonNull(running.get(id)), past));
+                past.tiedEnds.forEach(mark -> changes.add(end(Past.of(mark))));
+            });
             // A settled start without a query was refused, or its ride was ended over HTTP.
             ofOthers.values().stream()
                     .filter(past -> (past.latest.ends() || past.isSettled) && !isBelowTheFloor(past))

@@ -66,6 +66,21 @@ class RidesIntakeTest {
     }
 
     @Test
+    void aStartThatIsTriedAgainKeepsItsPlaceInTheOrderOfReading() throws InterruptedException {
+        cluster.queries.setRoom(0);
+        write(1, "start", now, "");
+        worker.runUntil(() -> cluster.queries.received().size() >= 2);
+        write(1, "end", now, "");
+        worker.drain();
+
+        assertThat(cluster.queries.received().stream()
+                        .map(change -> Objects.requireNonNull(change.sequence()).readAt())
+                        .distinct())
+                .hasSize(2)
+                .isSorted();
+    }
+
+    @Test
     void tooManyStartsWithoutRoomAreDeadLetters() throws InterruptedException {
         cluster.queries.setRoom(0);
         for (int ride = 0; ride <= RidesIntake.MOST_WITHOUT_ROOM; ride++) {

@@ -150,6 +150,23 @@ class RidesUpgradeTest {
     }
 
     @Test
+    void theClusterLearnsOfAnEndThatTheRunningRidesStartFollowedInItsMillisecond() throws InterruptedException {
+        write("end", "");
+        mark(true, now, false, "");
+        write("start", "");
+        mark(false, now, false, "");
+        span();
+        run(now);
+        topic.clear();
+
+        assertThat(Objects.requireNonNull(upgrade()).addedVersion()).isOne();
+        assertThat(cluster.queries.received())
+                .anyMatch(change -> change.id() == TRIP
+                        && change.isEnd()
+                        && RideRecord.sequence("topic", 0, 0).equals(change.sequence()));
+    }
+
+    @Test
     void norOneThatTheOldOrderPutAfterAnEndWithALaterTime() throws InterruptedException {
         write("end", ",'time':" + (now + 5000));
         mark(true, now + 5000, true, ",'rank':" + (now + 5000));

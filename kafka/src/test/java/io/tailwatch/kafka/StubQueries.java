@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The query routes of a {@link StubCluster}, by the rules of docs/api.md. Thread-safe. */
+/** The query routes of a {@link StubCluster}, by the rules of docs/api.md but for read_at. Thread-safe. */
 final class StubQueries {
     record Reply(int status, Object body) {}
 
@@ -31,6 +31,7 @@ final class StubQueries {
     private int room = Integer.MAX_VALUE;
     private int ends;
     private int looks;
+    private final List<Change> received = new ArrayList<>();
 
     synchronized void setRoom(int queries) {
         room = queries;
@@ -42,6 +43,10 @@ final class StubQueries {
 
     synchronized int ends() {
         return ends;
+    }
+
+    synchronized List<Change> received() {
+        return List.copyOf(received);
     }
 
     synchronized int looks() {
@@ -102,8 +107,10 @@ final class StubQueries {
             Sequence sequence = json.has("offset")
                     ? new Sequence(
                             json.required("partition").asLong(),
-                            json.required("offset").asLong())
+                            json.required("offset").asLong(),
+                            json.path("read_at").asLong())
                     : null;
+            received.add(change.at(sequence));
             receipts.add(ChangeReceipt.refused(change.id(), apply(change.at(sequence), tick), "the stub says so"));
         }
         return new Reply(200, receipts);

@@ -2,12 +2,20 @@ package io.tailwatch.model;
 
 import org.jspecify.annotations.Nullable;
 
-/** Where a {@link Change} stands in its caller's queue. It orders one partition's changes of the same time. */
-public record Sequence(long partition, long offset) {
+/**
+ * Where a {@link Change} stands in its caller's queue. It orders one partition's changes of the same time.
+ *
+ * @param readAt rises with each change that the caller reads, also when it reads one again. 0 if the caller does not say.
+ */
+public record Sequence(long partition, long offset, long readAt) {
     public Sequence {
-        if (partition < 0 || offset < 0) {
-            throw new BadInputException("a partition and an offset cannot be negative");
+        if (partition < 0 || offset < 0 || readAt < 0) {
+            throw new BadInputException("a partition, an offset and the time of reading cannot be negative");
         }
+    }
+
+    public Sequence(long partition, long offset) {
+        this(partition, offset, 0);
     }
 
     /** Offsets of different partitions say nothing of order. */

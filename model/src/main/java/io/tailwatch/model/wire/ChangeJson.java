@@ -23,6 +23,9 @@ public final class ChangeJson {
         Sequence sequence = change.sequence();
         if (sequence != null) {
             json.put("partition", sequence.partition()).put("offset", sequence.offset());
+            if (sequence.readAt() > 0) {
+                json.put("read_at", sequence.readAt());
+            }
         }
         return json.put(ApiNames.AS_OF, AsOf.format(change.asOf()));
     }

@@ -83,6 +83,7 @@ final class QueryParser {
     private boolean isEnd;
     private long partition = -1;
     private long offset = -1;
+    private long readAt;
 
     /** Reads the fields of one object. */
     private QueryParser(JsonParser json, boolean isChange) {
@@ -187,7 +188,10 @@ final class QueryParser {
         if ((partition < 0) != (offset < 0)) {
             throw new Refusal(400, "give both partition and offset, or neither");
         }
-        return offset < 0 ? null : new Sequence(partition, offset);
+        if (offset < 0 && readAt > 0) {
+            throw new Refusal(400, "read_at needs a partition and an offset");
+        }
+        return offset < 0 ? null : new Sequence(partition, offset, readAt);
     }
 
     /** Returns the first mistake. */
@@ -241,6 +245,7 @@ final class QueryParser {
             case "end" -> isEnd = Numbers.flag(name, scalar(name));
             case "partition" -> partition = whole(name, 0, Long.MAX_VALUE, partition);
             case "offset" -> offset = whole(name, 0, Long.MAX_VALUE, offset);
+            case "read_at" -> readAt = whole(name, 0, Long.MAX_VALUE, readAt);
             default ->
                 throw new Refusal(
                         400,

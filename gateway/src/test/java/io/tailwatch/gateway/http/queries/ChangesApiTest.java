@@ -74,6 +74,14 @@ class ChangesApiTest {
     }
 
     @Test
+    void soDoesItsTimeOfReading() {
+        JsonNode receipts = api.send("POST", "/v1/changes", "[{'query':1,'end':true,'as_of':1,'read_at':4}]")
+                .json();
+
+        assertThat(receipts.findValuesAsText("detail")).containsExactly("read_at needs a partition and an offset");
+    }
+
+    @Test
     void aBodyThatIsNoArrayOfChangesChangesNothing() {
         String valid = "{'query':1,'rider':5,'as_of':1}";
         api.send("POST", "/v1/changes", valid).assertRefused(400, "array of changes");
