@@ -154,7 +154,7 @@ class RidesUpgradeTest {
         write("end", "");
         mark(true, now, false, "");
         write("start", "");
-        mark(false, now, false, "");
+        mark(false, now, false, ",'rank':" + (now + 1));
         span();
         run(now);
         topic.clear();
