@@ -1,13 +1,13 @@
 package io.tailwatch.control;
 
-import java.util.function.Function;
-import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.StandingQuery;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Queries, with what delivery asks of each in every tick in one array. A query becomes an object only when it is read. Immutable. */

@@ -44,7 +44,11 @@ public final class FairShares {
         if (cities.count() == 1) {
             return;
         }
-        Survey claims = queries.survey(workers, tick, row -> claim(queries.routines, row, tick), local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
+        Survey claims = queries.survey(
+                workers,
+                tick,
+                row -> claim(queries.routines, row, tick),
+                local -> due.test(local) ? claim(local, engine, tick) : Survey.SKIPPED);
         long[] here = new long[weights.length];
         for (int claim : claims.marks()) {
             if (claim != Survey.SKIPPED) {

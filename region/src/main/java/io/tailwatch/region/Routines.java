@@ -99,7 +99,10 @@ final class Routines {
         int at = local.row * FIELDS;
         rows[at + TICK] = tick;
         rows[at + ID] = local.id;
-        rows[at + TRAITS] = (local.city + 1L) << CITY_SHIFT | (long) local.tier << TIER_SHIFT | (long) local.k << K_SHIFT | local.slot;
+        rows[at + TRAITS] = (local.city + 1L) << CITY_SHIFT
+                | (long) local.tier << TIER_SHIFT
+                | (long) local.k << K_SHIFT
+                | local.slot;
         if (coming != null) {
             rows[at + centreField(coming)] = local.centres.centre(coming.epoch());
         }

@@ -364,7 +364,10 @@ public final class TickSearch {
     /** False if it needs more than was done for its whole batch. */
     private boolean finishRoutine(int index, Batch batch) {
         Matches best = routines.watch(index).borrow(routines.slot(index));
-        if (best == null || reachesOthers(here.owners.cover().reached(routines.centre(index, centreField), best.bar(routines.k(index), Watch.NO_LIMIT)))) {
+        if (best == null
+                || reachesOthers(here.owners
+                        .cover()
+                        .reached(routines.centre(index, centreField), best.bar(routines.k(index), Watch.NO_LIMIT)))) {
             return false;
         }
         routines.searched(index, here.tick);

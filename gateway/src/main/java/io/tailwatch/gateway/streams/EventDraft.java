@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import java.util.Objects;
 import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Names;
@@ -10,16 +9,15 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.EventNames;
 import io.tailwatch.model.wire.PackedEvent;
 import io.tailwatch.model.wire.ResultCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +164,8 @@ final class EventDraft {
         }
         // A rider who is not live has no matches to lack anything of.
         incomplete.andNot(ofAnother);
-        PackedEvent named = event.incomplete(incomplete).named(new EventNames(queryNames, names == null ? EventNames.NONE.vehicles() : names.ofMatches()));
+        PackedEvent named = event.incomplete(incomplete)
+                .named(new EventNames(queryNames, names == null ? EventNames.NONE.vehicles() : names.ofMatches()));
         return ofAnother.isEmpty() ? named : withoutRiders(named, ofAnother);
     }
 

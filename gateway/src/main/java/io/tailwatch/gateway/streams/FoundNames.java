@@ -1,15 +1,14 @@
 package io.tailwatch.gateway.streams;
 
 import io.tailwatch.engine.store.Prefetch;
-import java.util.BitSet;
-import io.tailwatch.model.wire.EventNames;
-import java.util.Objects;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.EventNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,8 @@ final class FoundNames {
     /** A {@link ByteWriter#block} for each match that is not apart. */
     private ByteWriter copied = ByteWriter.ofSize(0);
 
-    // For each that is apart, in order: its index, its place among the copied bytes, and its entry unless that is missing.
+    // For each that is apart, in order: its index, its place among the copied bytes, and its entry unless that is
+    // missing.
     private final IntArrayList indexes = new IntArrayList();
     private final IntArrayList places = new IntArrayList();
     private final List<byte @Nullable []> entries = new ArrayList<>();
@@ -60,7 +60,9 @@ final class FoundNames {
 
     private void take(int index, byte @Nullable [] cached) {
         long number = numbers[index];
-        byte[] entry = !Names.mayHaveName(number) ? CachedName.NONE : cached != null && tick.fits(cached, number) ? cached : null;
+        byte[] entry = !Names.mayHaveName(number)
+                ? CachedName.NONE
+                : cached != null && tick.fits(cached, number) ? cached : null;
         if (entry != null && index < matches && blockBytes(entry) <= copied.array().length - copied.size()) {
             copy(entry, copied);
         } else {

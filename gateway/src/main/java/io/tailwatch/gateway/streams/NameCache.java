@@ -1,9 +1,8 @@
 package io.tailwatch.gateway.streams;
 
 import io.tailwatch.engine.store.Prefetch;
-import java.util.Arrays;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -41,7 +41,9 @@ final class Subscriber {
         this.nextTick = nextTick;
         subject = subscription.subject();
         kind = Order.Kind.of(subscription);
-        weight = subject instanceof Subject.Single single ? Order.weight(single.query().k()) : UNKNOWN_FEED_WEIGHT;
+        weight = subject instanceof Subject.Single single
+                ? Order.weight(single.query().k())
+                : UNKNOWN_FEED_WEIGHT;
         results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
         openedMillis = nowMillis;
         lastWriteMillis = nowMillis;

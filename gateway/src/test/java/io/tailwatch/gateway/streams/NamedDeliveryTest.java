@@ -1,11 +1,11 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.engine.store.Prefetch;
 import static io.tailwatch.gateway.streams.SteppedGateway.SHARDS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
 import static io.tailwatch.gateway.streams.SteppedGateway.WALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.Names;

@@ -113,7 +113,9 @@ public final class Cover {
             int half = square.side / 2;
             square = square.quarters[((left & half) == 0 ? 0 : 1) + ((bottom & half) == 0 ? 0 : 2)];
         }
-        return square.quarters.length == 0 ? square.servers : collect(square, new Box(left, right, bottom, top), NOBODY);
+        return square.quarters.length == 0
+                ? square.servers
+                : collect(square, new Box(left, right, bottom, top), NOBODY);
     }
 
     private int cell(long coordinate) {

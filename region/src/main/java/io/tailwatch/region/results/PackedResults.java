@@ -1,10 +1,10 @@
 package io.tailwatch.region.results;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.BloomFilter;
 import io.tailwatch.paths.store.HeapBytes;
 import io.tailwatch.paths.store.Scratch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

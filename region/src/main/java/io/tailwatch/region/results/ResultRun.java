@@ -1,13 +1,13 @@
 package io.tailwatch.region.results;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Results that one thread has found in a row, in the form in which they are kept, copied and sent. Each is a little-endian
@@ -88,6 +88,7 @@ public final class ResultRun {
     public Result decode(int index, long tick) {
         ByteWriter own = records;
         Place place = own == null ? Objects.requireNonNull(inPart) : new Place(own.array(), 0);
-        return ResultCodec.read(tick, new ByteReader(place.array, place.start + (int) slots.getLong(index) + LENGTH_BYTES));
+        return ResultCodec.read(
+                tick, new ByteReader(place.array, place.start + (int) slots.getLong(index) + LENGTH_BYTES));
     }
 }

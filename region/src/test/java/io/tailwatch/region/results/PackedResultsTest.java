@@ -28,7 +28,8 @@ class PackedResultsTest {
     private final PackedResults part = PackedResults.of(new byte[5], runs, 0);
 
     private static Result resultOf(long query) {
-        return new Result(query, TICK, Status.EXACT, 0, new long[] {Long.MAX_VALUE - query}, new long[] {query}, new int[] {1});
+        return new Result(
+                query, TICK, Status.EXACT, 0, new long[] {Long.MAX_VALUE - query}, new long[] {query}, new int[] {1});
     }
 
     private static List<Result> selected(PackedResults from, long[] ids) {
@@ -81,7 +82,10 @@ class PackedResultsTest {
             public void release() {}
         };
 
-        assertThat(selected(new PackedResults(counted), LongStream.range(HELD, HELD + 1000).toArray())).isEmpty();
+        assertThat(selected(
+                        new PackedResults(counted),
+                        LongStream.range(HELD, HELD + 1000).toArray()))
+                .isEmpty();
         assertThat(reads[0]).isLessThan(300);
     }
 }
