@@ -271,6 +271,7 @@ paths:
             Tailwatch-Rider-Name: {description: 'The name of the rider, if it has one, percent-encoded.', schema: {type: string}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -321,6 +322,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}

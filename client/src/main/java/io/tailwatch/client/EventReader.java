@@ -1,5 +1,7 @@
 package io.tailwatch.client;
 
+import org.jspecify.annotations.Nullable;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
@@ -15,25 +17,27 @@ abstract class EventReader {
     /** The next event's bytes, or none for a keep-alive. */
     abstract byte[] next() throws IOException;
 
-    abstract FeedEvent decode(byte[] bytes);
+    /** Null for an early piece of an event. */
+    abstract @Nullable FeedEvent decode(byte[] bytes);
 
     static String mediaType(boolean json) {
         return json
                 ? "text/event-stream"
-                : String.join(", ", FeedCodec.MEDIA_TYPE, FeedCodec.MEDIA_TYPE_V3, FeedCodec.MEDIA_TYPE_V2);
+                : String.join(", ", FeedPieces.MEDIA_TYPE, FeedCodec.MEDIA_TYPE, FeedCodec.MEDIA_TYPE_V3, FeedCodec.MEDIA_TYPE_V2);
     }
 
     /** @param type the media type that the server chose */
     static EventReader of(InputStream stream, boolean json, String type) {
-        return json ? new ServerSent(stream) : new Framed(stream, type.startsWith(FeedCodec.MEDIA_TYPE_V2));
+        return json ? new ServerSent(stream) : new Framed(stream, type);
     }
 
     private static final class Framed extends EventReader {
         private final InputStream stream;
-        private final boolean isV2;
+        private final String type;
+        private final FeedPieces pieces = new FeedPieces();
 
-        Framed(InputStream stream, boolean isV2) {
-            this.isV2 = isV2;
+        Framed(InputStream stream, String type) {
+            this.type = type;
             this.stream = stream;
         }
 
@@ -51,8 +55,11 @@ abstract class EventReader {
         }
 
         @Override
-        FeedEvent decode(byte[] bytes) {
-            return isV2 ? FeedCodec.decodeV2(bytes) : FeedCodec.decode(bytes);
+        @Nullable FeedEvent decode(byte[] bytes) {
+            if (type.startsWith(FeedPieces.MEDIA_TYPE)) {
+                return pieces.take(bytes);
+            }
+            return type.startsWith(FeedCodec.MEDIA_TYPE_V2) ? FeedCodec.decodeV2(bytes) : FeedCodec.decode(bytes);
         }
     }
 

@@ -120,7 +120,12 @@ final class Leg implements Runnable {
         }
     }
 
-    private boolean deliver(FeedEvent event, long receivedMillis) {
+    /** @param event null for an early piece of one */
+    private boolean deliver(@Nullable FeedEvent event, long receivedMillis) {
+        if (event == null) {
+            subscription.progressed(receivedMillis);
+            return true;
+        }
         if (setInterruptible(false)) {
             subscription.deliver(this, event, receivedMillis);
         }

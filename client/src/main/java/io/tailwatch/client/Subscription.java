@@ -64,6 +64,7 @@ public final class Subscription implements AutoCloseable {
     private int silentLegs;
 
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
+    private long tickMillis;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
     private @Nullable Reply lastFailure;
@@ -420,11 +421,16 @@ public final class Subscription implements AutoCloseable {
         if (query == null && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
             // The next tick closes at this deadline. Half a tick later there is still time to ask elsewhere.
             // But a cluster that was as slow in this tick is busy, and a second stream would only add to that.
-            long tickMillis = deadline - lastDeadlineMillis;
+            tickMillis = deadline - lastDeadlineMillis;
             overdueAtMillis = Math.max(deadline + tickMillis / 2, receivedMillis + tickMillis + tickMillis / 8);
             wakeUps.release();
         }
         lastDeadlineMillis = deadline;
+    }
+
+    /** A server that sends a piece of the event is not cut off, and a second stream would only add to a slow tick's work. */
+    synchronized void progressed(long receivedMillis) {
+        overdueAtMillis = Math.max(overdueAtMillis, receivedMillis + tickMillis / 2);
     }
 
     synchronized void admitted(Leg leg) {

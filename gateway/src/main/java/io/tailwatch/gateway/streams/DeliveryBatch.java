@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PackedEvent;
@@ -17,13 +18,16 @@ import java.util.stream.LongStream;
 
 /**
  * Takes streams that need the same tick from there to their writes: order, collect, name, encode. Each subject's events leave
- * as soon as its own results are in. On the loop.
+ * as soon as its own results are in, and a large one in pieces before that. On the loop.
  */
 final class DeliveryBatch {
     /** Says whether a batch may go on with its order. If not, the batch ends, and its streams are the caller's again. */
     interface Admission {
         boolean admits(Order order);
     }
+
+    /** Some of a parcel's lines on their way to one write: all that are left, or an early piece. */
+    private record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {}
 
     /** An event that is late anyway waits so long for names, unless their shard is away. */
     private static final long PATIENCE_MILLIS = 2000;
@@ -37,9 +41,15 @@ final class DeliveryBatch {
     private final long fromTick;
     private final Executor workers;
     private final Runnable onEnd;
-    private final List<Order.Share> pending = new ArrayList<>();
+    private final List<Parcel> pending = new ArrayList<>();
     private List<TickResults> ticks = List.of();
     private Loop.Timer earlyLookUp = () -> {};
+    private Loop.Timer lastMoment = () -> {};
+
+    /** How many results were in when pieces were last cut. */
+    private int cutAt;
+
+    private long releasedMillis;
 
     /** Steps under way: one for collecting, and one for each group of writes that have not all begun. */
     private int steps = 1;
@@ -71,7 +81,7 @@ final class DeliveryBatch {
                 stepEnded();
                 return;
             }
-            pending.addAll(order.shares());
+            order.shares().forEach(share -> pending.add(new Parcel(share)));
             ticks = LongStream.range(fromTick, fromTick + order.ticks())
                     .mapToObj(tick -> new TickResults(tick, order.queries()))
                     .toList();
@@ -80,6 +90,7 @@ final class DeliveryBatch {
             } else if (order.queries().size() > 0) {
                 parts.source().collect(ticks, this::release);
                 lookUpNamesEarly();
+                stopWaitingInTime();
             }
             release();
         });
@@ -97,10 +108,10 @@ final class DeliveryBatch {
         earlyLookUp = parts.loop().after(Duration.ofMillis(wait), () -> {
             if (ticks.getFirst().hasNames()) {
                 List<Supplier<EventDraft>> drafts = new ArrayList<>();
-                pending.forEach(share -> share.lines().forEach(line -> {
+                pending.forEach(parcel -> parcel.lines.forEach(line -> {
                     // Only the loop may pack results that are not final.
-                    PackedEvent soFar = pack(share, line);
-                    drafts.add(() -> draft(soFar, share, line));
+                    PackedEvent soFar = pack(parcel.share, line);
+                    drafts.add(() -> draft(soFar, parcel.share, line));
                 }));
                 workers.execute(() ->
                         names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, () -> {}));
@@ -108,7 +119,25 @@ final class DeliveryBatch {
         });
     }
 
+    /** With most results missing it may be this server that is cut off, and there would be little to save. */
+    private void stopWaitingInTime() {
+        long last = outbox.lastWrites.lastMomentMillis(fromTick);
+        if (isPunctual() && last < parts.schedule().cutoffMillis(fromTick) && !pending.isEmpty()) {
+            lastMoment = parts.loop().after(Duration.ofMillis(Math.max(0, last - parts.liveness().nowMillis())), () -> {
+                if (ticks.getFirst().answeredCount() > ticks.getFirst().openCount()) {
+                    ticks.getFirst().end();
+                    release();
+                }
+            });
+        }
+    }
+
     /** A batch that began in good time is held to its deadline. Any other may be a resume, which is owed what others have had. */
+    private boolean isPunctual() {
+        Schedule schedule = parts.schedule();
+        return !schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2;
+    }
+
     private long namesUntilMillis() {
         Schedule schedule = parts.schedule();
         if (schedule.manual()) {
@@ -116,8 +145,7 @@ final class DeliveryBatch {
         }
         long now = parts.liveness().nowMillis();
         long deadline = schedule.deadlineMillis(fromTick);
-        boolean isPunctual = startMillis <= deadline - schedule.tickMillis() / 2 && now <= deadline;
-        return isPunctual ? deadline - schedule.tickMillis() / 20 : now + PATIENCE_MILLIS;
+        return isPunctual() && now <= deadline ? deadline - schedule.tickMillis() / 20 : now + PATIENCE_MILLIS;
     }
 
     /** A worker gets about one write's weight at a time, so that a tick's encoding uses every core. */
@@ -125,16 +153,23 @@ final class DeliveryBatch {
         if (pending.isEmpty()) {
             return;
         }
-        List<Order.Share> group = new ArrayList<>();
+        TickResults first = ticks.getFirst();
+        // Each round of pieces takes half of what was left, so a few leave little for the last.
+        boolean cuts = isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
+        cutAt = cuts ? first.answeredCount() : cutAt;
+        List<Load> group = new ArrayList<>();
         long weight = 0;
         int left = 0;
-        for (Order.Share share : pending) {
-            if (!isFinal(share)) {
-                pending.set(left++, share);
+        for (Parcel parcel : pending) {
+            Load load = loadOf(parcel, cuts);
+            if (load == null || load.isEarly) {
+                pending.set(left++, parcel);
+            }
+            if (load == null) {
                 continue;
             }
-            group.add(share);
-            for (Order.Line line : share.lines()) {
+            group.add(load);
+            for (Order.Line line : load.lines) {
                 weight += line.weight();
             }
             if (weight >= Order.WRITE_WEIGHT) {
@@ -145,18 +180,28 @@ final class DeliveryBatch {
         }
         pending.subList(left, pending.size()).clear();
         send(group);
-        if (ticks.getFirst().isPutOff()) {
-            pending.forEach(share -> share.streams().forEach(outbox::putOff));
+        if (first.isPutOff()) {
+            pending.forEach(parcel -> parcel.share.streams().forEach(outbox::putOff));
             pending.clear();
         }
         if (pending.isEmpty()) {
+            releasedMillis = parts.liveness().nowMillis();
             earlyLookUp.cancel();
+            lastMoment.cancel();
             stepEnded();
         }
     }
 
-    private boolean isFinal(Order.Share share) {
-        for (Order.Line line : share.lines()) {
+    private @Nullable Load loadOf(Parcel parcel, boolean mayBeEarly) {
+        if (isFinal(parcel)) {
+            return parcel.busy ? null : new Load(parcel, parcel.lines, false);
+        }
+        Order.Line piece = mayBeEarly ? parcel.cutPiece(ticks.getFirst()) : null;
+        return piece == null ? null : new Load(parcel, List.of(piece), true);
+    }
+
+    private boolean isFinal(Parcel parcel) {
+        for (Order.Line line : parcel.lines) {
             if (!resultsOf(line).areFinal(line.places())) {
                 return false;
             }
@@ -168,13 +213,15 @@ final class DeliveryBatch {
         return ticks.get((int) (line.tick() - fromTick));
     }
 
-    private void send(List<Order.Share> group) {
+    private void send(List<Load> group) {
         if (!group.isEmpty()) {
             steps++;
             workers.execute(() -> {
                 List<EventDraft> drafts = new ArrayList<>(group.size());
-                group.forEach(share ->
-                        share.lines().forEach(line -> drafts.add(draft(pack(share, line), share, line))));
+                for (Load load : group) {
+                    Order.Share share = load.parcel.share;
+                    load.lines.forEach(line -> drafts.add(draft(pack(share, line), share, line)));
+                }
                 names.fill(drafts, namesUntilMillis(), workers, () -> encode(group, drafts));
             });
         }
@@ -192,20 +239,21 @@ final class DeliveryBatch {
 
     private EventDraft draft(PackedEvent event, Order.Share share, Order.Line line) {
         TickNames tick = resultsOf(line).hasNames() ? tickNames.computeIfAbsent(line.tick(), names::at) : null;
-        return new EventDraft(event, line.named().get(), tick, share.kind().namesVehicles());
+        return new EventDraft(event, List.copyOf(line.named()), tick, share.kind().namesVehicles());
     }
 
-    /** On a worker. The drafts are those of each share's lines in turn. */
-    private void encode(List<Order.Share> group, List<EventDraft> drafts) {
+    /** On a worker. The drafts are those of each load's lines in turn. */
+    private void encode(List<Load> group, List<EventDraft> drafts) {
         List<EncodedEvents> encoded = new ArrayList<>(group.size());
         int from = 0;
-        for (Order.Share share : group) {
-            List<PackedEvent> events =
-                    finish(drafts.subList(from, from + share.lines().size()));
-            from += share.lines().size();
-            if (!events.isEmpty() || share.lines().isEmpty()) {
-                encoded.add(new EncodedEvents(events, share.streams()));
+        for (Load load : group) {
+            Order.Share share = load.parcel.share;
+            List<PackedEvent> events = finish(drafts.subList(from, from + load.lines.size()));
+            from += load.lines.size();
+            if (!events.isEmpty() || load.lines.isEmpty()) {
+                encoded.add(new EncodedEvents(events, share.streams(), load.parcel.sent, load.isEarly));
                 encoded.getLast().at(parts.liveness().nowMillis());
+                load.parcel.sent = load.isEarly ? encoded.getLast().tally() : load.parcel.sent;
             } else {
                 parts.loop().execute(() -> {
                     room.noteTooLarge(share.kind(), fromTick);
@@ -214,8 +262,16 @@ final class DeliveryBatch {
             }
         }
         parts.loop().execute(() -> {
-            group.forEach(DeliveryBatch::tellStreams);
+            boolean heldBack = false;
+            for (Load load : group) {
+                tellStreams(load.parcel.share);
+                load.parcel.busy = false;
+                heldBack |= load.isEarly && isFinal(load.parcel);
+            }
             outbox.write(encoded, this::stepEnded);
+            if (heldBack) {
+                release();
+            }
         });
     }
 
@@ -255,6 +311,9 @@ final class DeliveryBatch {
 
     private void stepEnded() {
         if (--steps == 0) {
+            if (isPunctual() && !ticks.isEmpty()) {
+                outbox.lastWrites.note(fromTick, parts.liveness().nowMillis() - releasedMillis);
+            }
             onEnd.run();
         }
     }

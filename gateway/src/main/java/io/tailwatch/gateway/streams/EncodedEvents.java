@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.wire.FeedPieces.Kind;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class EncodedEvents {
     /** How many of an event's results have each status. */
     record Tally(long deadlineMillis, int exact, int noPath, int late, int incomplete) {
+        static final Tally NONE = new Tally(FeedEvent.NO_DEADLINE, 0, 0, 0, 0);
+
+        Tally plus(Tally other) {
+            return new Tally(deadlineMillis, exact + other.exact, noPath + other.noPath, late + other.late, incomplete + other.incomplete);
+        }
+
+        Tally madeLate() {
+            return new Tally(deadlineMillis, 0, 0, exact + noPath + late, incomplete);
+        }
+
         @SuppressWarnings("EnumOrdinal")
         static Tally of(PackedEvent event) {
             int[] counts = new int[STATUSES];
@@ -54,9 +65,22 @@ final class EncodedEvents {
 
     private @Nullable Encoding encoding;
 
-    EncodedEvents(List<PackedEvent> events, List<Subscriber> streams) {
+    /** Of the first event's earlier pieces. They count with its last, which may make them late. */
+    private final Tally earlier;
+
+    /** Whether it is only an early piece of one event. */
+    final boolean isEarly;
+
+    EncodedEvents(List<PackedEvent> events, List<Subscriber> streams, Tally earlier, boolean isEarly) {
+        this.earlier = earlier;
+        this.isEarly = isEarly;
         this.events = events;
         this.streams = streams;
+    }
+
+    /** For an early piece: with those before it. */
+    Tally tally() {
+        return earlier.plus(Tally.of(events.getFirst()));
     }
 
     int ticks() {
@@ -67,7 +91,7 @@ final class EncodedEvents {
         PackedEvent newest = events.getLast();
         return newest.isLateAt(nowMillis)
                 ? Sink.Urgency.LATE
-                : newest.results() > 1 ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
+                : newest.results() > 1 || !earlier.equals(Tally.NONE) ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
     }
 
     /** On any thread. */
@@ -87,13 +111,15 @@ final class EncodedEvents {
         for (PackedEvent event : events) {
             boolean late = event.isLateAt(nowMillis);
             PackedEvent sent = late ? event.late() : event;
-            if (event.results() > 0) {
-                tallies.add(Tally.of(sent));
+            if (event.results() > 0 || !earlier.equals(Tally.NONE)) {
+                if (!isEarly) {
+                    tallies.add(Tally.of(sent).plus(late ? earlier.madeLate() : earlier));
+                }
                 if (!late && event.deadlineMillis() != FeedEvent.NO_DEADLINE) {
                     trueUntil = Math.min(trueUntil, event.deadlineMillis());
                 }
             }
-            streams.getFirst().subscription.format().encode(sent, out);
+            streams.getFirst().subscription.format().encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
         }
         if (out.array().length > LARGEST_KEPT_BUFFER) {
             BUFFERS.remove();

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.wire.FeedPieces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.wire.ByteWriter;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 public enum Format {
     QUERY_EVENTS,
     FEED_EVENTS,
+    BINARY_IN_PIECES,
     BINARY,
     BINARY_V3,
     BINARY_V2,
@@ -24,6 +26,7 @@ public enum Format {
     public String mediaType() {
         return switch (this) {
             case QUERY_EVENTS, FEED_EVENTS -> "text/event-stream";
+            case BINARY_IN_PIECES -> FeedPieces.MEDIA_TYPE;
             case BINARY -> FeedCodec.MEDIA_TYPE;
             case BINARY_V3 -> FeedCodec.MEDIA_TYPE_V3;
             case BINARY_V2 -> FeedCodec.MEDIA_TYPE_V2;
@@ -36,10 +39,12 @@ public enum Format {
         return weight * (isBinary() ? BINARY_BYTES_PER_MATCH : JSON_BYTES_PER_MATCH);
     }
 
-    void encode(PackedEvent event, ByteWriter out) {
+    /** @param piece which of its event it is. Only one form has any but the last. */
+    void encode(PackedEvent event, FeedPieces.Kind piece, ByteWriter out) {
         switch (this) {
             case QUERY_EVENTS -> serverSent(event, out, ResultJsonWriter::queryEvent);
             case FEED_EVENTS -> serverSent(event, out, ResultJsonWriter::feedEvent);
+            case BINARY_IN_PIECES -> FeedPieces.write(event, piece, out);
             case BINARY -> FeedCodec.write(event, out);
             case BINARY_V3 -> FeedCodec.writeV3(event, out);
             case BINARY_V2 -> FeedCodec.writeV2(event, out);
@@ -63,6 +68,6 @@ public enum Format {
     }
 
     boolean hasNames() {
-        return this == BINARY || !isBinary();
+        return this == BINARY_IN_PIECES || this == BINARY || !isBinary();
     }
 }

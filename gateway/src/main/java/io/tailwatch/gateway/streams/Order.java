@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.AbstractList;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryList;
 import io.tailwatch.model.StandingQuery;
@@ -35,15 +36,14 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     /**
      * The queries of one event.
      *
-     * @param named gives one for each place, or none if no query has a name. Made sooner, they would be copied by the garbage collector.
+     * @param named one for each place, or none if no query has a name. Each is made when it is read, or the garbage collector would copy them.
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
     record Line(
             long tick,
-            Supplier<List<StandingQuery>> named,
-            int[] places,
+            List<StandingQuery> named, int[] places,
             List<Long> started,
             int weight,
             boolean partial) {}
@@ -151,8 +151,20 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 started.add(ids[i]);
             }
         }
-        Supplier<List<StandingQuery>> named =
-                hasNames ? () -> Arrays.stream(event).mapToObj(candidates::get).toList() : List::of;
-        return new Line(tick, named, queries.addAll(ids), started, weight, partial);
+        return new Line(tick, hasNames ? viewOf(candidates, event) : List.of(), queries.addAll(ids), started, weight, partial);
+    }
+
+    static List<StandingQuery> viewOf(List<StandingQuery> queries, int[] indexes) {
+        return new AbstractList<>() {
+            @Override
+            public StandingQuery get(int index) {
+                return queries.get(indexes[index]);
+            }
+
+            @Override
+            public int size() {
+                return indexes.length;
+            }
+        };
     }
 }

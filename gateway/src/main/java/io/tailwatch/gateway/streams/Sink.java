@@ -11,7 +11,7 @@ public interface Sink {
         LATE
     }
 
-    /** Whole events. Its methods may be called from any thread. */
+    /** Whole frames or events. Its methods may be called from any thread. */
     interface Write {
         Urgency urgency();
 

@@ -28,6 +28,8 @@ final class StreamOutbox {
     /** How long a subscriber may take nothing. */
     private static final long STALL_MILLIS = 30_000;
 
+    final LastWrites lastWrites;
+
     private final Streams.Parts parts;
     private final Streams streams;
 
@@ -42,6 +44,7 @@ final class StreamOutbox {
     StreamOutbox(Streams.Parts parts, Streams streams) {
         this.parts = parts;
         this.streams = streams;
+        lastWrites = new LastWrites(parts.schedule());
     }
 
     /** Hands the events to their streams' sinks, and says when all of those have begun to write. */
@@ -58,15 +61,24 @@ final class StreamOutbox {
                 if (events.ticks() == 0) {
                     streams.end(stream, Ending.FINISHED);
                 } else if (!stream.ended) {
-                    Write write = new Write(stream, events, begun, now);
-                    writes.put(stream, write);
                     count(events, 1, events.holders++ == 0);
-                    unbegun.incrementAndGet();
-                    handOver(write);
+                    Write before = writes.get(stream);
+                    if (before == null) {
+                        unbegun.incrementAndGet();
+                        start(new Write(stream, events, begun, now));
+                    } else {
+                        // No batch waits for a slow reader.
+                        before.last().next = new Write(stream, events, () -> {}, now);
+                    }
                 }
             }
         }
         begun.run();
+    }
+
+    private void start(Write write) {
+        writes.put(write.stream, write);
+        handOver(write);
     }
 
     /** A result is neither exact nor late until the time is certain again, which takes a round trip. */
@@ -95,11 +107,15 @@ final class StreamOutbox {
 
     /** Says whether it was writing. */
     boolean forget(Subscriber stream) {
-        Write write = writes.remove(stream);
-        if (write != null) {
-            count(write.events, -1, --write.events.holders == 0);
+        Write first = writes.remove(stream);
+        for (Write write = first; write != null; write = write.next) {
+            uncount(write);
         }
-        return write != null;
+        return first != null;
+    }
+
+    private void uncount(Write write) {
+        count(write.events, -1, --write.events.holders == 0);
     }
 
     /** The events' bytes count once, and each sink's copy of a slice besides. */
@@ -141,10 +157,15 @@ final class StreamOutbox {
     private void pickUp() {
         pickUpDue.set(false);
         for (Write write = finished.poll(); write != null; write = finished.poll()) {
-            if (forget(write.stream)) {
-                write.stream.nextTick += write.events.ticks();
+            if (writes.remove(write.stream) != null) {
+                uncount(write);
                 write.stream.lastWriteMillis = write.progressMillis;
-                streams.written(write.stream);
+                if (write.next != null) {
+                    start(write.next);
+                } else if (!write.events.isEarly) {
+                    write.stream.nextTick += write.events.ticks();
+                    streams.written(write.stream);
+                }
             }
         }
     }
@@ -157,11 +178,18 @@ final class StreamOutbox {
         volatile long progressMillis;
         volatile boolean hasBegun;
 
+        /** The next piece of its event, if that came before this had finished. */
+        @Nullable Write next;
+
         Write(Subscriber stream, EncodedEvents events, Runnable begun, long startMillis) {
             this.stream = stream;
             this.events = events;
             this.begun = begun;
             this.startMillis = startMillis;
+        }
+
+        Write last() {
+            return next == null ? this : next.last();
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.streams;
 
+import org.jspecify.annotations.Nullable;
+import io.tailwatch.model.wire.FeedPieces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.model.FeedEvent;
@@ -309,10 +311,19 @@ final class SteppedGateway {
         return client;
     }
 
+    Client feedInPieces(String name, long from) {
+        return open(new Subject.Feed(name), Format.BINARY_IN_PIECES, from);
+    }
+
     private Client open(Subject subject, long from) {
+        return open(subject, Format.BINARY, from);
+    }
+
+    private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
+        client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
         var _ = streams.open(
-                        new SubscriptionRequest(subject, Format.BINARY, OptionalLong.of(from), 15_000, true), client)
+                        new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }
@@ -321,6 +332,8 @@ final class SteppedGateway {
     final class Client implements Sink {
         final List<FeedEvent> events = new ArrayList<>();
         final List<Long> receivedMillis = new ArrayList<>();
+        final List<Integer> frameBytes = new ArrayList<>();
+        private @Nullable FeedPieces pieces;
         boolean reads = true;
         long delayMillis;
         int writes;
@@ -340,8 +353,12 @@ final class SteppedGateway {
                 while (reads && frames.hasRemaining()) {
                     byte[] payload = new byte[frames.getInt()];
                     frames.get(payload);
-                    events.add(FeedCodec.decode(payload));
-                    receivedMillis.add(now());
+                    frameBytes.add(payload.length);
+                    FeedEvent event = pieces == null ? FeedCodec.decode(payload) : pieces.take(payload);
+                    if (event != null) {
+                        events.add(event);
+                        receivedMillis.add(now());
+                    }
                 }
                 if (reads) {
                     write.finished();

@@ -63,7 +63,7 @@ public final class ByteWriter {
         int further = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(low | 1)) / 7;
         int spread = (low & 0x3FFF) | (low & 0xFFF_C000) << 2;
         spread = (spread & 0x7F_007F) | (spread & 0x3F80_3F80) << 1;
-        INTS.set(out, at, spread | (int) MORE_BITS & ((1 << further * Byte.SIZE) - 1));
+        INTS.set(out, at, spread | ((int) MORE_BITS & ((1 << (further * Byte.SIZE)) - 1)));
         return at + 1 + further;
     }
 

@@ -38,22 +38,27 @@ public final class FeedCodec {
 
     /** Adds a frame. The records are copied as they are. */
     public static void write(PackedEvent event, ByteWriter out) {
-        int start = beginWithRecords(event, out);
-        writeStarted(event, out);
-        out.unsigned(event.partial() ? 1 : 0);
-        FeedNames.write(event, out);
+        int start = out.extend(LENGTH_BYTES);
+        writePayload(event, out);
         end(start, out);
     }
 
-    public static void writeV3(PackedEvent event, ByteWriter out) {
-        endWithMarks(event, beginWithRecords(event, out), out);
+    static void writePayload(PackedEvent event, ByteWriter out) {
+        writeRecords(event, writeHead(event, out));
+        writeStarted(event, out);
+        out.unsigned(event.partial() ? 1 : 0);
+        FeedNames.write(event, out);
     }
 
-    private static int beginWithRecords(PackedEvent event, ByteWriter out) {
+    public static void writeV3(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
+        writeRecords(event, out);
+        endWithMarks(event, start, out);
+    }
+
+    private static void writeRecords(PackedEvent event, ByteWriter out) {
         out.unsigned(event.positions() + 1).unsigned(event.results());
         out.raw(event.records(), 0, event.records().length);
-        return start;
     }
 
     public static void writeV2(PackedEvent event, ByteWriter out) {
@@ -89,11 +94,15 @@ public final class FeedCodec {
 
     private static int begin(PackedEvent event, ByteWriter out) {
         int start = out.extend(LENGTH_BYTES);
-        out.unsigned(event.tick()).unsigned(event.deadlineMillis());
+        writeHead(event, out);
         return start;
     }
 
-    private static void end(int start, ByteWriter out) {
+    private static ByteWriter writeHead(PackedEvent event, ByteWriter out) {
+        return out.unsigned(event.tick()).unsigned(event.deadlineMillis());
+    }
+
+    static void end(int start, ByteWriter out) {
         ByteBuffer.wrap(out.array()).order(ByteOrder.LITTLE_ENDIAN).putInt(start, out.size() - start - LENGTH_BYTES);
     }
 
@@ -108,16 +117,15 @@ public final class FeedCodec {
 
     /** Reads the bytes that follow a frame's length, if there are any. {@link #MEDIA_TYPE_V3} only ends sooner. */
     public static FeedEvent decode(byte[] payload) {
-        return decode(payload, true);
+        return decode(new ByteReader(payload), true);
     }
 
     /** The same for {@link #MEDIA_TYPE_V2}. */
     public static FeedEvent decodeV2(byte[] payload) {
-        return decode(payload, false);
+        return decode(new ByteReader(payload), false);
     }
 
-    private static FeedEvent decode(byte[] payload, boolean hasPositions) {
-        ByteReader in = new ByteReader(payload);
+    static FeedEvent decode(ByteReader in, boolean hasPositions) {
         long tick = in.unsigned();
         long deadlineMillis = in.unsigned();
         long positions = hasPositions ? in.unsigned() - 1 : FeedEvent.UNCOUNTED;

@@ -125,7 +125,7 @@ final class FeedNames {
             int again = 0;
             for (long id : ids) {
                 int bit = bitOf(id);
-                long before = taken[bit >>> 6] & 1L << bit;
+                long before = taken[bit >>> 6] & (1L << bit);
                 shared[bit >>> 6] |= before;
                 again += Long.bitCount(before);
                 taken[bit >>> 6] |= 1L << bit;
@@ -136,7 +136,7 @@ final class FeedNames {
         /** Ask for each of the list in turn. */
         boolean isFirst(long id) {
             int bit = bitOf(id);
-            return (shared[bit >>> 6] & 1L << bit) == 0 || seen.add(id, 0);
+            return (shared[bit >>> 6] & (1L << bit)) == 0 || seen.add(id, 0);
         }
 
         private int bitOf(long id) {

@@ -250,6 +250,19 @@ public final class TickResults {
         return open;
     }
 
+    /** How many queries have results that nothing can improve on. */
+    public int answeredCount() {
+        return answeredCount;
+    }
+
+    public int openCount() {
+        return queries.size() - answeredCount;
+    }
+
+    public boolean isAnswered(int place) {
+        return answered.get(place);
+    }
+
     /** Whether none of these queries' results can change any more. */
     public boolean areFinal(int[] places) {
         for (int i = 0; i < places.length && !ended; i++) {
