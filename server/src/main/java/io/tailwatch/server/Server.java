@@ -21,8 +21,9 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
-import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.HeapGrowth;
+import io.tailwatch.server.memory.InitialHeap;
+import io.tailwatch.server.memory.Marking;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.standby.Follower;
 import io.tailwatch.transport.ClusterConfig;
@@ -100,12 +101,17 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
-        HeapGrowth.follow(platform);
-        // A restart needs its cores for replaying the logs, and its machine has usually touched the memory before.
+        // A restart needs its cores for replaying the logs.
         CompletableFuture<Void> coresAreFree = new CompletableFuture<>();
-        if (isNew && !config.schedule().manual()) {
-            FirstTouch.growHeap(config, roads.graph());
-            coresAreFree.complete(null);
+        if (config.schedule().manual()) {
+            HeapGrowth.follow(platform, CompletableFuture.completedFuture(null));
+        } else {
+            HeapGrowth.follow(platform, coresAreFree);
+            InitialHeap.fit(config, roads.graph());
+            Marking.yieldToMatching();
+            if (isNew) {
+                coresAreFree.complete(null);
+            }
         }
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
         CompletableFuture<Long> warmUp =

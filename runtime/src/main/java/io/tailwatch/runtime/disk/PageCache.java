@@ -4,10 +4,8 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tailwatch.runtime.Libc;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -20,12 +18,12 @@ public final class PageCache {
     private static final int READ_AS_HUGE = 14;
     private static final int POPULATE_WRITABLE = 23;
     private static final int COLLAPSE_CACHED = 25;
-    private static final @Nullable MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
-    private static final @Nullable MethodHandle CLOSE = function("close", JAVA_INT);
+    private static final @Nullable MethodHandle OPEN = Libc.function("open", ADDRESS, JAVA_INT);
+    private static final @Nullable MethodHandle CLOSE = Libc.function("close", JAVA_INT);
     private static final @Nullable MethodHandle ADVISE =
-            function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+            Libc.function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
-    private static final @Nullable MethodHandle ADVISE_MAPPING = function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final @Nullable MethodHandle ADVISE_MAPPING = Libc.function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
 
     private PageCache() {}
 
@@ -68,14 +66,5 @@ public final class PageCache {
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }
-    }
-
-    @SuppressWarnings("restricted")
-    private static @Nullable MethodHandle function(String name, MemoryLayout... arguments) {
-        Linker linker = Linker.nativeLinker();
-        return linker.defaultLookup()
-                .find(name)
-                .map(address -> linker.downcallHandle(address, FunctionDescriptor.of(JAVA_INT, arguments)))
-                .orElse(null);
     }
 }

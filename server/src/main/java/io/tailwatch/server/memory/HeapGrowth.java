@@ -1,10 +1,12 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.disk.PageCache;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.management.JMException;
@@ -26,8 +28,11 @@ public final class HeapGrowth {
 
     private HeapGrowth() {}
 
-    public static void follow(Platform platform) {
-        platform.newDiskLoop("heap-growth").every(LOOK_EVERY, new HeapGrowth()::touchWhatIsNew);
+    /** What is added from now on is touched, once the future has completed. */
+    public static void follow(Platform platform, CompletableFuture<Void> from) {
+        HeapGrowth growth = new HeapGrowth();
+        Loop loop = platform.newDiskLoop("heap-growth");
+        loop.then(from, _ -> loop.every(LOOK_EVERY, growth::touchWhatIsNew));
     }
 
     /** G1 grows upwards, and fills its young regions from the top. */

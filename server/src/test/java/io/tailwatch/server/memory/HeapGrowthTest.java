@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -19,7 +21,7 @@ class HeapGrowthTest {
         private Grower() {}
 
         public static void main(String[] none) throws IOException, InterruptedException {
-            HeapGrowth.follow(new ThreadPlatform(1));
+            HeapGrowth.follow(new ThreadPlatform(1), CompletableFuture.completedFuture(null));
             System.gc();
             for (int look = 0; look < 600 && residentBytes() < 15L * KEPT.length; look++) {
                 Thread.sleep(50);
@@ -41,12 +43,35 @@ class HeapGrowthTest {
         private Loaded() {}
 
         public static void main(String[] none) {
-            FirstTouch.growHeapToHold(300 << 20);
+            InitialHeap.growTo(1200 << 20);
             long before = Runtime.getRuntime().totalMemory();
             Arrays.setAll(KEPT, _ -> new byte[100_000]);
             System.gc();
             System.exit(Runtime.getRuntime().totalMemory() > before ? 1 : 0);
         }
+    }
+
+    /** Exits with the nice level of the thread that marks. */
+    static final class Marker {
+        private Marker() {}
+
+        public static void main(String[] none) throws IOException {
+            Marking.yieldToMatching();
+            try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+                for (Path task : tasks.toList()) {
+                    String[] stat = Files.readString(task.resolve("stat")).split("\\) ", -1);
+                    if (stat[0].endsWith("G1 Conc#0")) {
+                        System.exit(Integer.parseInt(stat[1].split(" ", -1)[16]));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void markingYieldsToMatching() throws IOException, InterruptedException {
+        assertThat(exitOf(Marker.class, 400)).isGreaterThanOrEqualTo(10);
     }
 
     @Test

@@ -1,0 +1,49 @@
+package io.tailwatch.server.memory;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.transport.ClusterConfig;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Sizes a starting server's heap for a city's traffic on its map, since one that grows under load makes ticks late.
+ * {@link HeapGrowth} touches what is added. See journal/a-settled-heap.md.
+ */
+public final class InitialHeap {
+    private static final int VEHICLES_PER_NODE = 4;
+    private static final int NODES_PER_QUERY = 10;
+    private static final long YOUNG_BYTES = 256L << 20;
+
+    /** The collector keeps free room beside what it finds in use, and that includes the garbage since its last marking. */
+    private static final int HEAP_PER_LIVE_BYTE = 4;
+
+    private static final String LEAST_FREE = "MinHeapFreeRatio";
+
+    private InitialHeap() {}
+
+    public static void fit(ClusterConfig config, RoadGraph graph) {
+        Footprint footprint = Footprint.of(config.members(), config, graph.edgeCount());
+        long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
+                + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
+                        * graph.nodeCount()
+                        / NODES_PER_QUERY;
+        long live = load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES);
+        if (live > YOUNG_BYTES) {
+            growTo(HEAP_PER_LIVE_BYTE * live);
+        }
+    }
+
+    /** Roughly, or to the limit. A running JVM has no setting for its heap's size, but it has one for the share that is free. */
+    static void growTo(long bytes) {
+        Runtime heap = Runtime.getRuntime();
+        System.gc();
+        long used = heap.totalMemory() - heap.freeMemory();
+        long free = bytes >= heap.maxMemory() ? 100 : 100 - Math.ceilDiv(100 * used, bytes);
+        HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        String usual = flags.getVMOption(LEAST_FREE).getValue();
+        int most = Integer.parseInt(flags.getVMOption("MaxHeapFreeRatio").getValue());
+        flags.setVMOption(LEAST_FREE, Integer.toString(Math.clamp(free, 0, most)));
+        System.gc();
+        flags.setVMOption(LEAST_FREE, usual);
+    }
+}
