@@ -43,3 +43,20 @@ In a full day all five heaps had their final size within 20 s of the start, and 
 | 0.9% | Adding queries to five trees | Keys in the nodes |
 
 On three small servers by night, a third of all garbage was six copies of the results' bytes. Two of those are the gateway's own, in packing and encoding an event.
+
+## Why the heap still grew
+
+On [ten separate machines](runs/where-the-time-goes.md) the thread that touches new heap took 210 to 400 ms of a server in eight of the day's fourteen slow ticks. Each marking ends by adding free room beside all that is in use, garbage included, and the next marking starts later for that.
+So under any lasting load the heap creeps to its limit, and sizing it for what is alive only moves the first step.
+
+| Option | Verdict |
+| --- | --- |
+| Touch at a low priority | Not built. A starved thread would hold the lock on the process's mappings. |
+| Lower the free share after the start | Not built. A load above the estimate would then mark all the time. |
+| **Start with several times the estimate, or the limit** | Built, for restarts too. `MinHeapFreeRatio` is raised for one collection, so nothing has to be allocated or touched before the server listens. |
+
+With four times, the day's ten heaps were whole from the start. The city's forty still grew, so it is eight.
+
+G1's marking thread took 110 to 410 ms in three of those ticks. It now runs at nice 10, where matching has 4. The compiler took as much in others, but was left alone: [a low priority lost](warm-up.md) wherever new code meets full cores.
+
+Both changes together, in one run each on the same machines and seed, took the incomplete results from 23,400 to 4,300 of 28.3M. They were not measured apart.

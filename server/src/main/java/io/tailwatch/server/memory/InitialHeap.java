@@ -14,8 +14,8 @@ public final class InitialHeap {
     private static final int NODES_PER_QUERY = 10;
     private static final long YOUNG_BYTES = 256L << 20;
 
-    /** The collector keeps free room beside what it finds in use, and that includes the garbage since its last marking. */
-    private static final int HEAP_PER_LIVE_BYTE = 4;
+    /** Each marking adds free room beside all that is in use, garbage too. With four, small servers still grew under load. */
+    private static final int HEAP_PER_LIVE_BYTE = 8;
 
     private static final String LEAST_FREE = "MinHeapFreeRatio";
 
