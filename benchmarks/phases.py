@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Says where the ticks' time went, in three Markdown tables: when each step ended, what the cores did, and why the last server was last.
+"""Tabulates when each step of the ticks ended, what the cores did, and why the last server was last.
 
     benchmarks/phases.py FOLDER
 
-The folder and those below it hold server-ID.log and, from sample.py, server-ID.samples. The servers must log their steps:
-TAILWATCH_JAVA_OPTS=-Dorg.slf4j.simpleLogger.log.io.tailwatch.server.trace=debug. Ticks last a second.
+The folder and those below it hold server-ID.log and, from sample.py, server-ID.samples. Ticks must last a second,
+and servers log their steps: TAILWATCH_JAVA_OPTS=-Dorg.slf4j.simpleLogger.log.io.tailwatch.server.trace=debug
 """
 import argparse
 import bisect

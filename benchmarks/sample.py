@@ -69,7 +69,7 @@ class Gauge:
 
 
 def machine(pid: int, cores: set[str]) -> Counter[str]:
-    """Totals since the boot: milliseconds of the server's cores in each state, bytes sent and written, and the disks' busy time."""
+    """Totals since the boot: milliseconds of the server's cores in each state, and bytes sent and written."""
     totals: Counter[str] = Counter()
     for name, *jiffies in map(str.split, Path("/proc/stat").read_text().splitlines()):
         if name in cores:
@@ -78,7 +78,6 @@ def machine(pid: int, cores: set[str]) -> Counter[str]:
     totals["sent"] = max(int(link[9]) for link in links if link[0] != "lo:")
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
     totals["written"] = 512 * max(int(disk[9]) for disk in disks)
-    totals["disk"] = max(int(disk[12]) for disk in disks)
     return totals
 
 

@@ -1,5 +1,7 @@
 # The day on ten separate machines, with teams
 
+**[A later run](where-the-time-goes.md), with two senders, found the new build no worse than the old.**
+
 ## The question
 
 Is the country by day 99.99% on time on ten shared machines of 4 cores in three zones, and 99.9% with a zone lost? Do teams form there, and do they pay? Is the peak?
