@@ -54,31 +54,6 @@ class DistancesTest {
 
     /** Paths stay on an edge for several ticks, which a batch looks up once. */
     @Test
-    void runsFromEachOfSomePointsEqualSingleLookups() {
-        for (int seed = 0; seed < 30; seed++) {
-            RoadGraph graph = TestGraphs.random(seed, 10 + 30 * seed);
-            Distances distances = RoadIndexes.build(graph).newDistances();
-            SplittableRandom random = new SplittableRandom(seed);
-            for (int longest : new int[] {0, 1, 3, 30, 700}) {
-                long[] points = lingering(graph, random, random.nextInt(40));
-                int[] ends = random.ints(points.length, 0, longest + 1).toArray();
-                Arrays.parallelPrefix(ends, Integer::sum);
-                long[] others = lingering(graph, random, points.length == 0 ? 0 : ends[points.length - 1]);
-                long[] found = new long[others.length];
-                distances.fromEach(points, ends, points.length, others, found);
-
-                long[] expected = new long[others.length];
-                for (int point = 0, i = 0; point < points.length; point++) {
-                    for (; i < ends[point]; i++) {
-                        expected[i] = distances.between(points[point], others[i]);
-                    }
-                }
-                assertThat(found).as("seed %d", seed).isEqualTo(expected);
-            }
-        }
-    }
-
-    @Test
     void batchesOfEveryLengthEqualSingleLookups() {
         for (int seed = 0; seed < 30; seed++) {
             RoadGraph graph = TestGraphs.random(seed, 10 + 30 * seed);
@@ -89,6 +64,9 @@ class DistancesTest {
                 long[] others = lingering(graph, random, count);
                 long[] found = new long[count];
                 distances.between(points, 0, others, 0, count, found);
+                long[] each = new long[count];
+                distances.betweenEach(points, others, count, each);
+                assertThat(each).as("seed %d", seed).isEqualTo(found);
                 assertThat(found)
                         .as("seed %d", seed)
                         .isEqualTo(IntStream.range(0, count)
