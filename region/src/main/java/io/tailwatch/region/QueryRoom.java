@@ -25,8 +25,8 @@ public record QueryRoom(long bytes, long mostOwnBytes) {
 
     private static final double GUEST_SHARE = 1.0 / 4;
 
-    /** A {@link LocalQuery} and a {@link PendingMerge}, with what they refer to. */
-    private static final int QUERY_BYTES = 360;
+    /** A {@link LocalQuery} and a {@link PendingMerge}, with what they refer to, and a row of the {@link Routines}. */
+    private static final int QUERY_BYTES = 400;
 
     /** A match that waits for other regions' matches. */
     private static final int PENDING_BYTES_PER_K = 20;
