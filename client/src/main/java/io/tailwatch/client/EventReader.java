@@ -1,9 +1,8 @@
 package io.tailwatch.client;
 
-import org.jspecify.annotations.Nullable;
-import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.ResultJson;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a result stream into events, in either of its forms. Ends with an {@link EOFException}. */
 abstract class EventReader {
@@ -23,7 +23,12 @@ abstract class EventReader {
     static String mediaType(boolean json) {
         return json
                 ? "text/event-stream"
-                : String.join(", ", FeedPieces.MEDIA_TYPE, FeedCodec.MEDIA_TYPE, FeedCodec.MEDIA_TYPE_V3, FeedCodec.MEDIA_TYPE_V2);
+                : String.join(
+                        ", ",
+                        FeedPieces.MEDIA_TYPE,
+                        FeedCodec.MEDIA_TYPE,
+                        FeedCodec.MEDIA_TYPE_V3,
+                        FeedCodec.MEDIA_TYPE_V2);
     }
 
     /** @param type the media type that the server chose */
@@ -55,7 +60,8 @@ abstract class EventReader {
         }
 
         @Override
-        @Nullable FeedEvent decode(byte[] bytes) {
+        @Nullable
+        FeedEvent decode(byte[] bytes) {
             if (type.startsWith(FeedPieces.MEDIA_TYPE)) {
                 return pieces.take(bytes);
             }

@@ -40,14 +40,17 @@ class PiecesTest {
     }
 
     private static byte[] piece(Kind kind, long tick, long... queries) {
-        List<Result> results = LongStream.of(queries).mapToObj(query -> Result.noPath(query, tick)).toList();
+        List<Result> results = LongStream.of(queries)
+                .mapToObj(query -> Result.noPath(query, tick))
+                .toList();
         ByteWriter out = new ByteWriter(0);
         FeedPieces.write(PackedEvent.of(new FeedEvent(tick, (tick + 1) * TICK_MILLIS, results)), kind, out);
         return out.toArray();
     }
 
     private void note(FeedEvent event) {
-        events.add(event.tick() + ": " + event.results().stream().map(Result::query).toList());
+        events.add(event.tick() + ": "
+                + event.results().stream().map(Result::query).toList());
     }
 
     @Test
@@ -59,7 +62,9 @@ class PiecesTest {
                     }
                 });
                 TailwatchClient client = new TailwatchClient(options(server))) {
-            client.subscribeToFeed("f", 0, 0, (event, received) -> note(event)).done().join();
+            client.subscribeToFeed("f", 0, 0, (event, received) -> note(event))
+                    .done()
+                    .join();
         }
         assertThat(events).containsExactly("0: [1, 2, 3, 4]");
     }

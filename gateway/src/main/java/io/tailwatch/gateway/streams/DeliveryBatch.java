@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PackedEvent;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes streams that need the same tick from there to their writes: order, collect, name, encode. Each subject's events leave
@@ -123,12 +123,13 @@ final class DeliveryBatch {
     private void stopWaitingInTime() {
         long last = outbox.lastWrites.lastMomentMillis(fromTick);
         if (isPunctual() && last < parts.schedule().cutoffMillis(fromTick) && !pending.isEmpty()) {
-            lastMoment = parts.loop().after(Duration.ofMillis(Math.max(0, last - parts.liveness().nowMillis())), () -> {
-                if (ticks.getFirst().answeredCount() > ticks.getFirst().openCount()) {
-                    ticks.getFirst().end();
-                    release();
-                }
-            });
+            lastMoment = parts.loop()
+                    .after(Duration.ofMillis(Math.max(0, last - parts.liveness().nowMillis())), () -> {
+                        if (ticks.getFirst().answeredCount() > ticks.getFirst().openCount()) {
+                            ticks.getFirst().end();
+                            release();
+                        }
+                    });
         }
     }
 
@@ -155,7 +156,8 @@ final class DeliveryBatch {
         }
         TickResults first = ticks.getFirst();
         // Each round of pieces takes half of what was left, so a few leave little for the last.
-        boolean cuts = isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
+        boolean cuts =
+                isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
         cutAt = cuts ? first.answeredCount() : cutAt;
         List<Load> group = new ArrayList<>();
         long weight = 0;
@@ -239,7 +241,8 @@ final class DeliveryBatch {
 
     private EventDraft draft(PackedEvent event, Order.Share share, Order.Line line) {
         TickNames tick = resultsOf(line).hasNames() ? tickNames.computeIfAbsent(line.tick(), names::at) : null;
-        return new EventDraft(event, List.copyOf(line.named()), tick, share.kind().namesVehicles());
+        return new EventDraft(
+                event, List.copyOf(line.named()), tick, share.kind().namesVehicles());
     }
 
     /** On a worker. The drafts are those of each load's lines in turn. */

@@ -1,9 +1,9 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.wire.FeedPieces.Kind;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.FeedPieces.Kind;
 import io.tailwatch.model.wire.PackedEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +17,12 @@ final class EncodedEvents {
         static final Tally NONE = new Tally(FeedEvent.NO_DEADLINE, 0, 0, 0, 0);
 
         Tally plus(Tally other) {
-            return new Tally(deadlineMillis, exact + other.exact, noPath + other.noPath, late + other.late, incomplete + other.incomplete);
+            return new Tally(
+                    deadlineMillis,
+                    exact + other.exact,
+                    noPath + other.noPath,
+                    late + other.late,
+                    incomplete + other.incomplete);
         }
 
         Tally madeLate() {
@@ -91,7 +96,9 @@ final class EncodedEvents {
         PackedEvent newest = events.getLast();
         return newest.isLateAt(nowMillis)
                 ? Sink.Urgency.LATE
-                : newest.results() > 1 || !earlier.equals(Tally.NONE) ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
+                : newest.results() > 1 || !earlier.equals(Tally.NONE)
+                        ? Sink.Urgency.MANY_ON_TIME
+                        : Sink.Urgency.ONE_ON_TIME;
     }
 
     /** On any thread. */
@@ -119,7 +126,10 @@ final class EncodedEvents {
                     trueUntil = Math.min(trueUntil, event.deadlineMillis());
                 }
             }
-            streams.getFirst().subscription.format().encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
+            streams.getFirst()
+                    .subscription
+                    .format()
+                    .encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
         }
         if (out.array().length > LARGEST_KEPT_BUFFER) {
             BUFFERS.remove();

@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.wire.FeedPieces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.PackedEvent;
 import io.tailwatch.model.wire.ResultJsonWriter;
 import java.util.function.Consumer;

@@ -1,16 +1,15 @@
 package io.tailwatch.gateway.streams;
 
-import java.util.AbstractList;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryList;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.region.results.WantedQueries;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * What the streams of a batch want.
@@ -41,12 +40,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
-    record Line(
-            long tick,
-            List<StandingQuery> named, int[] places,
-            List<Long> started,
-            int weight,
-            boolean partial) {}
+    record Line(long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
@@ -151,7 +145,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 started.add(ids[i]);
             }
         }
-        return new Line(tick, hasNames ? viewOf(candidates, event) : List.of(), queries.addAll(ids), started, weight, partial);
+        return new Line(
+                tick, hasNames ? viewOf(candidates, event) : List.of(), queries.addAll(ids), started, weight, partial);
     }
 
     static List<StandingQuery> viewOf(List<StandingQuery> queries, int[] indexes) {

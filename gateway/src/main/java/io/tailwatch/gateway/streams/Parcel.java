@@ -27,7 +27,10 @@ final class Parcel {
 
     /** Takes the results that are final, if those are worth a piece and its streams read pieces. For a batch of one tick. */
     Order.@Nullable Line cutPiece(TickResults results) {
-        if (busy || share.kind().format() != Format.BINARY_IN_PIECES || lines.isEmpty() || lines.getFirst().places().length < LEAST_PIECE_RESULTS) {
+        if (busy
+                || share.kind().format() != Format.BINARY_IN_PIECES
+                || lines.isEmpty()
+                || lines.getFirst().places().length < LEAST_PIECE_RESULTS) {
             return null;
         }
         Order.Line line = lines.getFirst();
@@ -49,7 +52,8 @@ final class Parcel {
         for (int i = 0; i < places.length; i++) {
             places[i] = line.places()[indexes.getInt(i)];
         }
-        List<StandingQuery> named = line.named().isEmpty() ? List.of() : Order.viewOf(line.named(), indexes.toIntArray());
+        List<StandingQuery> named =
+                line.named().isEmpty() ? List.of() : Order.viewOf(line.named(), indexes.toIntArray());
         int weight = (int) ((long) line.weight() * places.length / line.places().length);
         return new Order.Line(line.tick(), named, places, started, weight, line.partial());
     }

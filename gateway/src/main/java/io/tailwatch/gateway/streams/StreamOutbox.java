@@ -179,7 +179,8 @@ final class StreamOutbox {
         volatile boolean hasBegun;
 
         /** The next piece of its event, if that came before this had finished. */
-        @Nullable Write next;
+        @Nullable
+        Write next;
 
         Write(Subscriber stream, EncodedEvents events, Runnable begun, long startMillis) {
             this.stream = stream;

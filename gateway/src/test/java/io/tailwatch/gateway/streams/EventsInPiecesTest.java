@@ -57,7 +57,8 @@ class EventsInPiecesTest {
         List<Query> named = IntStream.range(0, QUERIES)
                 .mapToObj(i -> Query.of("ride " + i, "phone " + i, 2))
                 .toList();
-        named.forEach(query -> gateway.cluster.vehicleNames.put(query.rider(), query.names().rider()));
+        named.forEach(query ->
+                gateway.cluster.vehicleNames.put(query.rider(), query.names().rider()));
         gateway.cluster.book.addNow(named);
         gateway.queries.addAll(named);
         gateway.begin(1);
@@ -70,7 +71,8 @@ class EventsInPiecesTest {
         assertThat(pieces.frameBytes).hasSize(2);
         assertThat(pieces.events.getFirst().results())
                 .hasSize(QUERIES)
-                .allMatch(result -> result.status() == Status.EXACT && Names.number(result.names().query()) == result.query())
+                .allMatch(result -> result.status() == Status.EXACT
+                        && Names.number(result.names().query()) == result.query())
                 .map(Result::query)
                 .isSorted();
     }

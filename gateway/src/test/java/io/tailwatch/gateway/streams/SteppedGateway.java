@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import org.jspecify.annotations.Nullable;
-import io.tailwatch.model.wire.FeedPieces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.model.FeedEvent;
@@ -10,6 +8,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.ResultCollector;
@@ -43,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Real streams, a real collector and the real stores of three regions, in simulated time. Query q is in region q mod 3. */
 final class SteppedGateway {
@@ -322,8 +322,7 @@ final class SteppedGateway {
     private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
         client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
-        var _ = streams.open(
-                        new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
+        var _ = streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }

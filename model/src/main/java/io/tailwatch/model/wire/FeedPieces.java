@@ -49,7 +49,12 @@ public final class FeedPieces {
         }
         early.sort(Comparator.comparingLong(Result::query));
         FeedEvent whole = new FeedEvent(
-                piece.tick(), piece.deadlineMillis(), List.copyOf(early), piece.started(), piece.partial(), piece.positions());
+                piece.tick(),
+                piece.deadlineMillis(),
+                List.copyOf(early),
+                piece.started(),
+                piece.partial(),
+                piece.positions());
         early.clear();
         return kind == Kind.LAST_AND_LATE ? whole.late() : whole;
     }

@@ -138,7 +138,8 @@ public final class StreamRoutes {
     private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
         String accept = String.join(",", request.headers().getAll("Accept"));
-        Format format = Stream.of(Format.BINARY_IN_PIECES, Format.BINARY, Format.BINARY_V3, Format.BINARY_V2, Format.BINARY_V1)
+        Format format = Stream.of(
+                        Format.BINARY_IN_PIECES, Format.BINARY, Format.BINARY_V3, Format.BINARY_V2, Format.BINARY_V1)
                 .filter(binary -> accept.contains(binary.mediaType()))
                 .findFirst()
                 .orElse(textFormat);
