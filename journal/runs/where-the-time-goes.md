@@ -115,3 +115,18 @@ The busiest server had 1.69 times the mean over ten ticks, and 3.06 at worst. As
 Three teams rode out the worst of those surges, since each did its own third first. Then they merged, because one region was overloaded, and the one team lost results in smaller surges while most cores were idle.
 
 With three teams forced to stay, 99.93% were on time, on 28 cores. The spot then cost little. The larger losses were ticks in which one shard's leader, on a slow host, served its paths 550 to 850 ms after the close. Every team waits for that.
+
+## Ten cities on twenty servers of 4 cores
+
+The build with the settled heap and duplicates last, seed 9104, 150 ticks after 20, four senders. **98.6% were on time,** and 99.98% saved, on 25.8 cores of 80. One server was drained for most of the run, and ten had under 8 GB of disk free.
+
+| Step ended, ms after the close | Half | 90% | Last | Slowest ticks: half | 90% | Last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Seal | 27 | 54 | 70 | 48 | 111 | 198 |
+| Load | 150 | 200 | 225 | 423 | 520 | 701 |
+| Search | 256 | 332 | 374 | 624 | 732 | 833 |
+| Merge | 280 | 349 | 400 | 646 | 806 | 836 |
+| Copy | 294 | 364 | 408 | 702 | 825 | 866 |
+| Write | 425 | 436 | 445 | 905 | 916 | 929 |
+
+Matching is 9% of the cores here, and the log, the network and the kernel are 37%. Nine tenths of the loss was in three ticks in which the median region loaded after 400 to 950 ms. Each was at the start or the middle of an epoch, when keys are worked out and paths move, and followed a slow reply from one shard's leader.
