@@ -5,6 +5,7 @@ import static io.tailwatch.gateway.streams.SteppedGateway.START;
 import static io.tailwatch.gateway.streams.SteppedGateway.WALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.Names;
@@ -292,7 +293,7 @@ class NamedDeliveryTest {
             assertThat(cache.bytes()).isLessThanOrEqualTo(100_000);
         }
         byte[][] found = new byte[numbers.length][];
-        cache.find(numbers, found);
+        cache.find(numbers, 0, numbers.length, found, new Prefetch());
 
         var tick = new TickNames(gateway.cluster, SHARDS, 5);
         int[] hits = IntStream.range(0, found.length)
