@@ -271,6 +271,7 @@ paths:
             Tailwatch-Rider-Name: {description: 'The name of the rider, if it has one, percent-encoded.', schema: {type: string}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -321,6 +322,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -402,6 +404,7 @@ paths:
                   end: {type: boolean, default: false}
                   partition: {type: integer, format: int64, minimum: 0, description: Of the caller's queue. It goes with `offset`.}
                   offset: {type: integer, format: int64, minimum: 0, description: 'Among changes with one `as_of` and `partition`, the highest is the newest.'}
+                  read_at: {type: integer, format: int64, minimum: 0, description: 'A number that rises with each change that the caller reads from its queue, such as the time. An end that was read later, and has not been seen before, then wins at a lower `offset` too.'}
       responses:
         '200':
           description: One entry for each change, in the same order.

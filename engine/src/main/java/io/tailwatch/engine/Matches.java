@@ -21,6 +21,11 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
         this(vehicles, scoresDm, silentTicks, NO_LAGS);
     }
 
+    /** For the caller to fill. */
+    public static Matches ofSize(int size) {
+        return ofSize(size, false);
+    }
+
     static Matches ofSize(int size, boolean withLags) {
         return new Matches(new long[size], new long[size], new int[size], withLags ? new int[size] : NO_LAGS);
     }

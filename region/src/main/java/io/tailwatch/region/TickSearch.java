@@ -89,6 +89,8 @@ public final class TickSearch {
     private final int[] ranks;
 
     private final int size;
+    private final Routines routines;
+    private final int centreField;
     private final Findings findings;
     private final Prefetch prefetch = new Prefetch();
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
@@ -99,7 +101,9 @@ public final class TickSearch {
     private final AtomicInteger openSteps = new AtomicInteger();
 
     /** @param ranked by {@link #rankOf} */
-    TickSearch(Scope here, WorkQueue workQueue, Survey ranked) {
+    TickSearch(Scope here, WorkQueue workQueue, Survey ranked, Routines routines) {
+        this.routines = routines;
+        centreField = routines.centreField(here.owners);
         this.here = here;
         this.workQueue = workQueue;
         isBrokenOff = workQueue::isBrokenOff;
@@ -339,28 +343,56 @@ public final class TickSearch {
     private Batch batchFor(IntList indexes) {
         int matches = 0;
         for (int i = 0; i < indexes.size(); i++) {
-            matches += queries[indexes.getInt(i)].k;
+            int index = indexes.getInt(i);
+            matches += isRoutine(index) ? routines.k(index) : queries[index].k;
         }
         return new Batch(indexes.size(), matches);
     }
 
-    private void searchAll(IntList indexes) {
-        Batch batch = batchFor(indexes);
-        List<Watch> watches = new ArrayList<>(indexes.size());
+    private boolean isRoutine(int index) {
+        return routines.has(index, here.tick - 1);
+    }
+
+    private void expect(IntList indexes) {
         long words = 0;
         for (int i = 0; i < indexes.size(); i++) {
-            words += queries[indexes.getInt(i)].touch();
+            words += isRoutine(indexes.getInt(i)) ? 0 : queries[indexes.getInt(i)].touch();
         }
         prefetch.keep(words);
+        List<Watch> watches = new ArrayList<>(indexes.size());
         for (int i = 0; i < indexes.size(); i++) {
-            Watch watch = queries[indexes.getInt(i)].watch();
+            int index = indexes.getInt(i);
+            Watch watch = isRoutine(index) ? routines.watch(index) : queries[index].watch();
             if (watch != null) {
                 watches.add(watch);
             }
         }
         here.engine.expect(watches);
+    }
+
+    /** False if it needs more than was done for its whole batch. */
+    private boolean finishRoutine(int index, Batch batch) {
+        Matches best = routines.watch(index).borrow(routines.slot(index));
+        if (best == null
+                || reachesOthers(here.owners
+                        .cover()
+                        .reached(routines.centre(index, centreField), best.bar(routines.k(index), Watch.NO_LIMIT)))) {
+            return false;
+        }
+        routines.searched(index, here.tick);
+        batch.add(index, resultOf(routines.id(index), routines.slot(index), best, here.whole));
+        return true;
+    }
+
+    private void searchAll(IntList indexes) {
+        Batch batch = batchFor(indexes);
+        expect(indexes);
         for (int i = 0; i < indexes.size() && !workQueue.isBrokenOff(); i++) {
             int index = indexes.getInt(i);
+            if (isRoutine(index) && finishRoutine(index, batch)) {
+                continue;
+            }
+            routines.release(queries[index]);
             if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
                 ranks[index] = rankOf(queries[index], here);
                 addSearch(ranks[index], inBatch(own -> search(index, own)));
@@ -425,7 +457,7 @@ public final class TickSearch {
         int[] reached = local.trail == null
                 ? here.owners.reached(local, limitDm)
                 : here.owners.reached(local.trail.places(), here.tick, limitDm);
-        if (reached.length == 0 || (reached.length == 1 && reached[0] == here.server)) {
+        if (!reachesOthers(reached)) {
             return null;
         }
         Probe probe = probeOf(local, limitDm);
@@ -435,6 +467,10 @@ public final class TickSearch {
                 Arrays.stream(reached).filter(other -> other != here.server).toArray());
         unsent.add(pending);
         return pending;
+    }
+
+    private boolean reachesOthers(int[] reached) {
+        return reached.length > 1 || (reached.length == 1 && reached[0] != here.server);
     }
 
     private Probe probeOf(LocalQuery local, long limitDm) {
@@ -486,17 +522,19 @@ public final class TickSearch {
         if (here.next != null && local.extraNanos > 0 && local.trail == null) {
             giveNotice(local, here.next, best.bar(local.k, Watch.NO_LIMIT));
         }
-        int silentTicks = here.engine.silentTicks(local.slot);
-        batch.add(
-                index,
-                new Result(
-                        local.id,
-                        here.tick,
-                        whole ? Status.EXACT : Status.INCOMPLETE,
-                        silentTicks,
-                        best.vehicles(),
-                        best.scoresDm(),
-                        best.silentTicks(),
-                        best.lagTicks()));
+        routines.offer(local, here.tick);
+        batch.add(index, resultOf(local.id, local.slot, best, whole));
+    }
+
+    private Result resultOf(long query, int riderSlot, Matches best, boolean whole) {
+        return new Result(
+                query,
+                here.tick,
+                whole ? Status.EXACT : Status.INCOMPLETE,
+                here.engine.silentTicks(riderSlot),
+                best.vehicles(),
+                best.scoresDm(),
+                best.silentTicks(),
+                best.lagTicks());
     }
 }
