@@ -22,6 +22,9 @@ class Fault:
     stolen: float = 0
     at: float = 0
 
+    def is_large(self) -> bool:
+        return self.kind != "pause" or self.seconds > 2
+
     def family(self) -> str:
         if self.kind != "pause":
             return {"stop": "restart"}.get(self.kind, self.kind)

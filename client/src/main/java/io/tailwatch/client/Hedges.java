@@ -68,7 +68,8 @@ final class Hedges {
                     return false;
                 }
                 over = true;
-                return !server.hasAnsweredSince(sentNanos + ROUND_NANOS) && spend(call, !server.hasAnsweredSince(nanos.getAsLong() - ROUND_NANOS));
+                return !server.hasAnsweredSince(sentNanos + ROUND_NANOS)
+                        && spend(call, !server.hasAnsweredSince(nanos.getAsLong() - ROUND_NANOS));
             }
         };
     }

@@ -1,9 +1,9 @@
 package io.tailwatch.server;
 
-import io.tailwatch.control.steering.TeamCover;
-import io.tailwatch.transport.Liveness;
 import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.steering.TeamCover;
 import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;

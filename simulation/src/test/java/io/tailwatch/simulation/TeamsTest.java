@@ -1,7 +1,5 @@
 package io.tailwatch.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tailwatch.simulation.cluster.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
@@ -10,6 +8,7 @@ import io.tailwatch.faults.history.Event;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.server.Core;
 import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no fault the simulation demands every result on time, so these also show that forming and merging cost none. */
 class TeamsTest {
@@ -105,13 +105,18 @@ class TeamsTest {
             for (SimulatedServer server : crew.cluster.servers()) {
                 SimulatedServer.Running old = server.running();
                 injector.inject(Fault.STOP, server, 1);
-                assertThat(crew.world.runUntil(() -> !old.jvm().isAlive(), 6000)).isTrue();
+                assertThat(crew.world.runUntil(() -> !old.jvm().isAlive(), 6000))
+                        .isTrue();
                 server.host.overload = 800;
                 crew.world.after(6000, () -> server.host.overload = 1);
                 assertThat(crew.world.runUntil(
-                                () -> server.running() != null && server.running().core().isHome(), 30_000))
+                                () -> server.running() != null
+                                        && server.running().core().isHome(),
+                                30_000))
                         .isTrue();
-                assertThat(server.host.overload).as("it is not ready while cold").isEqualTo(1);
+                assertThat(server.host.overload)
+                        .as("it is not ready while cold")
+                        .isEqualTo(1);
                 assertThat(teams(crew)).isEqualTo(before);
             }
         });

@@ -1,16 +1,16 @@
 package io.tailwatch.consensus.ratis;
 
-import io.tailwatch.transport.Liveness;
-import java.time.Duration;
-import java.time.Instant;
-import io.tailwatch.transport.detector.SteppedNetwork;
-import io.tailwatch.testkit.SimulatedTime;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SetLiveness;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.detector.SteppedNetwork;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -39,8 +39,8 @@ public record TeamCover(ClusterState state, Liveness liveness, long closed) {
     boolean isSteady(Team team) {
         return isWellAnd(
                 team,
-                searched ->
-                        searched.allTick() >= closed - NEWS_TICKS && searched.allTicksInARow() >= Searched.STEADY_TICKS);
+                searched -> searched.allTick() >= closed - NEWS_TICKS
+                        && searched.allTicksInARow() >= Searched.STEADY_TICKS);
     }
 
     private boolean isWellAnd(Team team, Predicate<Searched> test) {

@@ -12,7 +12,6 @@ import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -117,7 +116,7 @@ final class TeamPlanner {
                         teams.get(index),
                         tick,
                         allotted(state, teams, index, lineup, tick),
-                        patience(cover, teams.get(index)),
+                        waits.patience(cover, teams.get(index)),
                         hasBegun))
                 .toList();
         return firstOf(turns, turn -> end(turns, turn))
@@ -162,7 +161,9 @@ final class TeamPlanner {
         List<Integer> wanted = lineup.get(index);
         boolean givesUp = rule.allowsMoves()
                 && tick >= changedTick + TICKS_TO_SETTLE
-                && teams.stream().flatMap(team -> team.servers().stream()).allMatch(server -> fitness.isWell(state, server))
+                && teams.stream()
+                        .flatMap(team -> team.servers().stream())
+                        .allMatch(server -> fitness.isWell(state, server))
                 && own.stream().anyMatch(wanted::contains)
                 && IntStream.range(0, index)
                         .allMatch(earlier -> lineup.get(earlier)
@@ -181,11 +182,6 @@ final class TeamPlanner {
     private static boolean isFree(List<Team> teams, int forIndex, int server, long tick) {
         return IntStream.range(0, teams.size())
                 .noneMatch(index -> index != forIndex && teams.get(index).uses(server, tick));
-    }
-
-    private Duration patience(TeamCover cover, Team team) {
-        boolean covered = rule.wanted() >= cover.state().teams().staying().size() && cover.covers(team);
-        return covered ? Fitness.COVERED_INHERIT_AFTER : Fitness.INHERIT_AFTER;
     }
 
     /** A team that is left with too few servers to hold the paths ends, if another has more. */

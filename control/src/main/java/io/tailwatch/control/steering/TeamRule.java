@@ -1,6 +1,5 @@
 package io.tailwatch.control.steering;
 
-import java.util.stream.Stream;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Team;
 import io.tailwatch.transport.Liveness;
@@ -104,7 +103,8 @@ final class TeamRule {
 
     /** Whether a team of so many could stay. */
     boolean hasTimeOn(ClusterState state, int servers) {
-        return servers >= LEAST_SERVERS && leastTimeNeeded(state.teams().staying(), servers).orElse(1) <= TO_STAY.time;
+        return servers >= LEAST_SERVERS
+                && leastTimeNeeded(state.teams().staying(), servers).orElse(1) <= TO_STAY.time;
     }
 
     boolean hasRoomOn(long servers) {
@@ -144,7 +144,11 @@ final class TeamRule {
         hasTime = againstWanted.isEmpty();
         if (LOG.isDebugEnabled()) {
             List<Team> teams = state.teams().staying();
-            LOG.debug("At tick {} a team of two would need {}; limit: {}", tick, leastTimeNeeded(teams, LEAST_SERVERS), limit);
+            LOG.debug(
+                    "At tick {} a team of two would need {}; limit: {}",
+                    tick,
+                    leastTimeNeeded(teams, LEAST_SERVERS),
+                    limit);
         }
         if (againstWanted.isPresent()) {
             doubt(state, againstWanted.get(), tick);
@@ -169,14 +173,15 @@ final class TeamRule {
         limit = wanted > present ? limit : objection;
         List<Team> teams = state.teams().staying();
         TeamCover cover = new TeamCover(state, liveness, tick);
-        // Teams that are short of time drop their duplicates, so only a share that nobody has time for costs results.
+        List<Integer> servers =
+                teams.stream().flatMap(team -> team.servers().stream()).toList();
+        // Teams that are short of time drop their duplicates, and they divide a hot spot's riders. So haste pays only
+        // if the typical region has no time for its share.
         boolean isUrgent = teams.stream().anyMatch(this::isShort)
-                || (teams.stream().anyMatch(team -> isOverloaded(team.servers().stream()))
+                || (2 * servers.stream().filter(this::isOverloaded).count() >= servers.size()
                         && teams.stream().noneMatch(cover::keepsUp));
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
-        boolean areWell = teams.stream()
-                .flatMap(team -> team.servers().stream())
-                .allMatch(server -> fitness.isWell(state, server));
+        boolean areWell = servers.stream().allMatch(server -> fitness.isWell(state, server));
         tightTicks += areWell || wanted > present ? 1 : 0;
         boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING;
         boolean givesUpForming = wanted > present && (!mayPass || tightTicks >= TICKS_TO_FORM);
@@ -249,10 +254,8 @@ final class TeamRule {
                 .min();
     }
 
-    /** One hot spot may be too much for its region, however idle the others are. */
-    private boolean isOverloaded(Stream<Integer> servers) {
-        return servers.filter(liveness::isUp)
-                .anyMatch(server -> Progress.of(liveness, server).overloaded());
+    private boolean isOverloaded(int server) {
+        return liveness.isUp(server) && Progress.of(liveness, server).overloaded();
     }
 
     /** The part of a tick that so many servers would take, by what this team takes. An overloaded one drops work, so it says nothing of more than its own. */
@@ -266,7 +269,9 @@ final class TeamRule {
         if (loads.size() < measured.length || !team.hasBegunBy(reviewedTick - NEWS_TICKS)) {
             return OptionalDouble.empty();
         }
+        // One hot spot may be too much for its region, however idle the others are.
+        boolean overloaded = Arrays.stream(measured).anyMatch(this::isOverloaded);
         double sum = loads.stream().mapToInt(RegionLoad::percent).sum() / 100.0;
-        return OptionalDouble.of(isOverloaded(Arrays.stream(measured).boxed()) ? 1 : sum / Math.min(servers, loads.size()));
+        return OptionalDouble.of(overloaded ? 1 : sum / Math.min(servers, loads.size()));
     }
 }

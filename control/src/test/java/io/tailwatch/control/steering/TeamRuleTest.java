@@ -1,18 +1,18 @@
 package io.tailwatch.control.steering;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tailwatch.transport.Drain;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.transport.Drain;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five servers. Work is in percent of what one can do, and each team's servers share all of it. */
 class TeamRuleTest {
@@ -170,13 +170,38 @@ class TeamRuleTest {
     }
 
     @Test
-    void aWaitEndsWhenTheOtherTeamNoLongerKeepsUp() {
+    void aWaitOutlastsMissedTicksButEndsWhenTheOtherTeamIsOverloaded() {
         form();
         cluster.network.stalled.add(4);
         run(10, () -> 100);
         cold.add(0);
-        run(5, () -> 100);
+        run(6, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 0);
+        run(2, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
+    }
+
+    @Test
+    void aStoppingServersRegionMovesIfNoCoverComesInTime() {
+        form();
+        cold.add(4);
+        run(5, () -> 100);
+        long maps = cluster.clusterState().teams().nextNumber();
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        run(TeamWaits.TICKS_FOR_COVER - 1, () -> 100);
+        assertThat(cluster.clusterState().teams().nextNumber()).isEqualTo(maps);
+        run(9, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1), List.of(3, 4));
+    }
+
+    @Test
+    void aHotSpotThatOverloadsOneRegionOfEachTeamDoesNotMergeThemInHaste() {
+        form();
+        cold.addAll(List.of(0, 3));
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, cold.contains(server));
+        run(40, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
     }
 
     @Test

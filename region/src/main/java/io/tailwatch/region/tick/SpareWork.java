@@ -1,11 +1,12 @@
 package io.tailwatch.region.tick;
 
-import java.util.function.BooleanSupplier;
-import io.tailwatch.log.lease.TickClock;
-import io.tailwatch.transport.Liveness;
 import io.tailwatch.control.steering.Searched;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.region.OwnShare;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Says how long a region searches for other teams' riders. While those teams lack their results, it does for as long as any search may last. Otherwise
@@ -23,6 +24,7 @@ final class SpareWork {
     private long tick;
     private boolean hasCompany;
     private List<Integer> sharers = List.of();
+    private boolean needsAPause;
     private boolean tight;
 
     SpareWork(int self, Liveness liveness, TickClock clock) {
@@ -32,11 +34,17 @@ final class SpareWork {
         timing = new TickTiming(clock.schedule().tickMillis());
     }
 
-    /** Gives this team's share of the tick. A team that lacks a server has none, since few of its results may come. */
-    OwnShare begin(long newTick, List<List<Integer>> teams) {
+    /**
+     * Gives this team's share of the tick. It leaves none to a team that lacks a server or is about to, since few of its results may come.
+     *
+     * @param planned whether the last pause was long enough for this team's share
+     */
+    OwnShare begin(long newTick, List<List<Integer>> teams, boolean planned) {
         List<List<Integer>> whole = teams.stream()
-                .filter(team -> team.stream().allMatch(liveness::isUp))
+                .filter(team -> team.contains(self)
+                        || team.stream().allMatch(server -> Drain.accepts(liveness, server, Drain.Work.REGION)))
                 .toList();
+        needsAPause = !planned;
         tick = newTick;
         tight = false;
         hasCompany = teams.size() > 1;
@@ -50,7 +58,7 @@ final class SpareWork {
     /** To be called whenever the search has got further, with what it has found exactly. */
     void follow(boolean hasShare, BooleanSupplier hasAll) {
         if (searched.shareTick() < tick) {
-            tight = hasPassed(timing.tightMillis());
+            tight = needsAPause && hasPassed(timing.tightMillis());
             if (hasShare) {
                 tell(searched.withShareOf(tick));
             }
@@ -66,7 +74,7 @@ final class SpareWork {
 
     private void tell(Searched news) {
         searched = news;
-        if (tight) {
+        if (hasPassed(timing.tightMillis())) {
             liveness.announce(Searched.SUBJECT, news.encode());
         } else if (hasCompany) {
             liveness.gossip(Searched.SUBJECT, news.encode());
@@ -77,9 +85,11 @@ final class SpareWork {
         return (tight || hasPassed(timing.higherTiersMillis())) && !isNeeded();
     }
 
+    /** Cold queries are searched for a team that has stalled, but not for one that is as short of time as this one. */
     private boolean isNeeded() {
-        return searched.allTick() >= tick - WARM_TICKS
-                && sharers.stream()
-                        .anyMatch(server -> Searched.of(liveness, server).shareTick() < tick);
+        boolean warm = searched.allTick() >= tick - WARM_TICKS;
+        return sharers.stream()
+                .anyMatch(server ->
+                        Searched.of(liveness, server).shareTick() < tick && (warm || liveness.isQuiet(server)));
     }
 }

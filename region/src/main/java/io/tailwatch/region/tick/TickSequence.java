@@ -4,7 +4,6 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
-import io.tailwatch.region.OwnShare;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

@@ -51,7 +51,7 @@ record TickTiming(long tickMillis) {
         return tickMillis * 3 / 4;
     }
 
-    /** A region that needs longer for its team's share needs the rest of the tick to plan the next. */
+    /** A region that needs longer for its team's share, and had too short a pause, keeps the rest of the tick for its plan. */
     long tightMillis() {
         return tickMillis / 2;
     }

@@ -22,6 +22,7 @@ class SpareWorkTest {
     private final SpareWork own = workOf(0);
     private final SpareWork other = workOf(1);
     private long tick = 1000;
+    private boolean planned;
 
     private SpareWork workOf(int server) {
         SteppedNetwork.End end = network.ends.get(server);
@@ -31,8 +32,8 @@ class SpareWorkTest {
     private void beginNextTick() {
         tick++;
         at(100);
-        var _ = own.begin(tick, TEAMS);
-        var _ = other.begin(tick, TEAMS);
+        var _ = own.begin(tick, TEAMS, planned);
+        var _ = other.begin(tick, TEAMS, planned);
     }
 
     private void at(long millisOfTheClose) {
@@ -80,19 +81,31 @@ class SpareWorkTest {
     }
 
     @Test
-    void oneThatHasLongHadNoTimeForTheOthersQueriesKeepsItsPause() {
+    void oneThatHadTimeToPlanDoesNot() {
+        planned = true;
+        beginNextTick();
+        at(550);
+        findShare(own);
+        findShare(other);
+        assertThat(own.isOver()).isFalse();
+    }
+
+    @Test
+    void oneThatHasLongHadNoTimeForTheOthersQueriesKeepsItsPauseUnlessAServerStalls() {
         for (int overloaded = 0; overloaded < 4; overloaded++) {
             beginNextTick();
         }
         at(550);
         own.follow(false, () -> false);
         assertThat(own.isOver()).isTrue();
+        network.stalled.add(1);
+        assertThat(own.isOver()).isFalse();
     }
 
     @Test
     void allQueriesAreItsOwnWhileTheOtherTeamLacksAServer() {
-        assertThat(own.begin(tick, TEAMS)).isNotEqualTo(OwnShare.ALL);
+        assertThat(own.begin(tick, TEAMS, planned)).isNotEqualTo(OwnShare.ALL);
         network.stalled.add(1);
-        assertThat(own.begin(tick, TEAMS)).isEqualTo(OwnShare.ALL);
+        assertThat(own.begin(tick, TEAMS, planned)).isEqualTo(OwnShare.ALL);
     }
 }

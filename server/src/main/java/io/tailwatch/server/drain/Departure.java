@@ -1,9 +1,9 @@
 package io.tailwatch.server.drain;
 
-import io.tailwatch.control.steering.TeamCover;
-import io.tailwatch.control.ClusterState;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.steering.TeamCover;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Drain.Cause;
 import io.tailwatch.transport.Drain.Work;
@@ -67,7 +67,8 @@ final class Departure {
     /** On the manual clock a lost region costs nothing but time, and no tick may come in which to move it. */
     private boolean isNeeded() {
         return parts.groups().current(parts.shards()).anyMatch(this::isNeededBy)
-                || (!parts.clock().manual() && hasANeededRegion(parts.clusterState().get()));
+                || (!parts.clock().manual()
+                        && hasANeededRegion(parts.clusterState().get()));
     }
 
     /** A team that another covers keeps the region for this server's return. A move that has begun is seen through. */

@@ -420,7 +420,8 @@ public final class FailureDetector implements Liveness {
     private void noteSilences(long awake) {
         for (PeerWatch peer : peers) {
             peer.timeAbsence(awake);
-            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), stalls.count() + peer.report.stalls(), awake);
+            peer.breaks.review(
+                    peer.ended ? 0 : peer.unansweredFor(awake), stalls.count() + peer.report.stalls(), awake);
         }
         linkBreaks = Neighbours.usualBreaks(peers, awake);
     }

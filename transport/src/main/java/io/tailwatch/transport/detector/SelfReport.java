@@ -19,13 +19,18 @@ record SelfReport(boolean hasMajority, long allowedSilence, long stalls, BitSet 
     static SelfReport read(byte[] bytes) {
         var in = new ByteReader(bytes);
         return new SelfReport(
-                in.unsigned() == 1, in.unsigned(), in.unsigned(), BitSet.valueOf(in.block()), BitSet.valueOf(in.block()));
+                in.unsigned() == 1,
+                in.unsigned(),
+                in.unsigned(),
+                BitSet.valueOf(in.block()),
+                BitSet.valueOf(in.block()));
     }
 
     byte[] write() {
         return new ByteWriter(32)
                 .unsigned(hasMajority ? 1 : 0)
-                .unsigned(allowedSilence).unsigned(stalls)
+                .unsigned(allowedSilence)
+                .unsigned(stalls)
                 .block(missed.toByteArray())
                 .block(aside.toByteArray())
                 .toArray();
