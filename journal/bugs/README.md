@@ -18,7 +18,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [client](client/README.md) | Sending, subscriptions, repeats and `RideEvidence` | 0 | 0 | 0 | 31 | 0 |
 | [clocks](clocks/README.md) | Wrong, leaping and frozen clocks, and the manual clock | 1 | 0 | 2 | 14 | 0 |
 | [dual-writing](dual-writing/README.md) | The deleted way to move, in which clients wrote to two clusters | 0 | 0 | 0 | 0 | 38 |
-| [failover](failover/README.md) | Network cuts, slow servers and rolling restarts | 1 | 1 | 0 | 13 | 0 |
+| [failover](failover/README.md) | Network cuts, slow servers and rolling restarts | 1 | 0 | 0 | 14 | 0 |
 | [inputs](inputs/README.md) | Positions, road maps, CSV files and `replay` | 0 | 0 | 0 | 27 | 0 |
 | [kafka](kafka/README.md) | The three Kafka connectors | 1 | 0 | 0 | 44 | 13 |
 | [live-map](live-map/README.md) | The rider's, the incident's and the cluster's view | 0 | 0 | 0 | 16 | 0 |
