@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all servers of a cluster agree on. Written once, as JSON, when the cluster is created.
  *
- * @param format the version of this file's format; 1 has no origin, and 3 has replicas
+ * @param format the version of this file's format; 1 has no origin, and 3 has replicas and the schedule's slack
  * @param clusterId keeps servers and disks of different clusters apart
  * @param members the founding members
  * @param partition {@code cost} or {@code count}: what regions are cut by

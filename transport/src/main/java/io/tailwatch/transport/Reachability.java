@@ -5,6 +5,9 @@ import java.util.OptionalInt;
 
 /** The failure detector's findings: who is up, and how well the links work. Thread-safe. */
 public interface Reachability {
+    /** From this {@link #distanceMillis distance} on, a server is at another site. The zones of one cloud region are nearer. */
+    long DISTANT_MILLIS = 5;
+
     /** Whether this server has lately had round trips with a majority of the {@link MemberView#counted counted} members, and knows their time. */
     boolean hasMajority();
 
@@ -53,12 +56,21 @@ public interface Reachability {
         return 0;
     }
 
-    /** How long a heartbeat now takes to go to this server's quicker neighbours and back. */
-    default long roundTripMillis() {
+    /** How much longer than their {@link #distanceMillis distance} heartbeats now take, to this server's quicker neighbours and back. */
+    default long linkDelayMillis() {
         return 0;
     }
 
-    /** The same to that server, as last measured, and a second at most. */
+    /** The round trip to that server's zone while all is well, and 150 at most. It is 0 in one data centre, however busy. */
+    default long distanceMillis(int server) {
+        return 0;
+    }
+
+    default boolean isDistant(int server) {
+        return distanceMillis(server) >= DISTANT_MILLIS;
+    }
+
+    /** A heartbeat's round trip to that server, as last measured, and a second at most. */
     default long roundTripMillis(int server) {
         return 0;
     }

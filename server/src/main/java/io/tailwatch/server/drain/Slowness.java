@@ -56,7 +56,6 @@ final class Slowness {
     private final Liveness liveness;
     private final LongSupplier diskWaitMillis;
     private final CoreWait coreWait;
-    private final Distance distance = new Distance();
     private final List<RecentWaits> waits =
             SYMPTOMS.stream().map(_ -> new RecentWaits()).toList();
     private byte[] told = new byte[SYMPTOMS.size()];
@@ -119,11 +118,7 @@ final class Slowness {
                     (double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, RecentWaits.SLOW_MILLIS));
             for (int i = 0; i < SYMPTOMS.size(); i++) {
                 double wait = switch (SYMPTOMS.get(i)) {
-                    case LINK ->
-                        Math.min(
-                                distance.excess(
-                                        (double) liveness.roundTripMillis(), liveness.hasMajority() ? elapsed : 0),
-                                2 * LONGEST_WAY_MILLIS);
+                    case LINK -> Math.min((double) liveness.linkDelayMillis(), 2 * LONGEST_WAY_MILLIS);
                     case CORES -> coreWait.sample(elapsed);
                     case DISK -> diskWait;
                     case LOSS -> MILLIS_A_BREAK * liveness.linkBreaks();

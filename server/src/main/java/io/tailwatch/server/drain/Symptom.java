@@ -4,7 +4,7 @@ import io.tailwatch.transport.Drain;
 
 /** What a server can be slow at. Each is measured as a wait in milliseconds, so that one rule judges them all. */
 enum Symptom {
-    /** The round trip of a heartbeat. */
+    /** The round trip of a heartbeat, less the distance. */
     LINK(Drain.Cause.SLOW_LINK),
     /** See {@link CoreWait}. */
     CORES(Drain.Cause.SLOW_CORES),

@@ -25,7 +25,7 @@ class SlownessTest {
     private final Set<Symptom> seen = EnumSet.noneOf(Symptom.class);
     private long wantedNanos;
     private long gotNanos;
-    private long roundTripMillis;
+    private long linkDelayMillis;
 
     private final Slowness slowness = new Slowness(
             0,
@@ -55,36 +55,22 @@ class SlownessTest {
     }
 
     @Test
-    void aDistantServerIsSlowOnlyOnceItsLinkGetsSlowerStill() {
-        run(500, 0, 0.1);
-        roundTripMillis = 70;
+    void aLinkThatTakesLongerThanItsDistanceIs() {
         run(60_000, 0, 0.1);
         assertThat(seen).isEmpty();
 
-        roundTripMillis = 220;
+        linkDelayMillis = 150;
         run(600, 0, 0.1);
         assertThat(seen).containsExactly(Symptom.LINK);
     }
 
     @Test
     void aLinkThatIsSlowerThanAnyDistanceIsSlowFromTheStart() {
-        roundTripMillis = 400;
+        linkDelayMillis = 250;
 
         run(11_000, 0, 0.1);
 
         assertThat(seen).containsExactly(Symptom.LINK);
-    }
-
-    @Test
-    void aSuspendInItsFirstSecondsIsNoDistance() {
-        run(3000, 0, 0.1);
-        roundTripMillis = -400;
-        run(100, 0, 0.1);
-        roundTripMillis = 0;
-
-        run(20_000, 0, 0.1);
-
-        assertThat(seen).isEmpty();
     }
 
     private void run(int millis, double coresWanted, double coresGot) {
@@ -106,7 +92,7 @@ class SlownessTest {
                     case "width" -> (Object) CORES;
                     case "wantedCpuNanos" -> wantedNanos;
                     case "processCpuNanos" -> gotNanos;
-                    case "roundTripMillis" -> roundTripMillis;
+                    case "linkDelayMillis" -> linkDelayMillis;
                     default -> method.invoke(original, arguments);
                 }));
     }

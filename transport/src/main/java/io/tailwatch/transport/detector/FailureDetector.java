@@ -59,6 +59,7 @@ public final class FailureDetector implements Liveness {
     private final Announcements announcements;
     private final Verdicts verdicts;
     private final LinkChecks linkChecks;
+    private final ZoneDistances distances = new ZoneDistances();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     /** The lists of senders that this server does not know. */
@@ -72,7 +73,7 @@ public final class FailureDetector implements Liveness {
     private List<PeerWatch> peers = List.of();
     private Set<Integer> joining = Set.of();
     private SelfReport report = SelfReport.NONE;
-    private volatile long roundTripMillis;
+    private volatile long linkDelayMillis;
     private volatile double linkBreaks;
     private long steps;
     private long toldWallOffset;
@@ -183,8 +184,14 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
-    public long roundTripMillis() {
-        return roundTripMillis;
+    public long linkDelayMillis() {
+        return linkDelayMillis;
+    }
+
+    @Override
+    public long distanceMillis(int server) {
+        PeerWatch peer = byId.get(server);
+        return peer == null ? 0 : distances.nanosTo(peer.zone) / MILLI;
     }
 
     @Override
@@ -299,7 +306,9 @@ public final class FailureDetector implements Liveness {
             announcements.restarted(sender, beat.run());
         }
         boolean answer = peer.hear(beat, run, now, stalls.awake());
-        peer.timeRoundTrip(stalls.listeningSince(now));
+        if (peer.timeRoundTrip(stalls.listeningSince(now))) {
+            distances.add(peer.zone, peer.roundTrip);
+        }
         time.hear(peer, now);
         announcements.read(beat.news());
         boolean sameList = beat.membersVersion() == list.version()
@@ -324,7 +333,7 @@ public final class FailureDetector implements Liveness {
             LOG.warn("This server stood still for {} ms", sinceLastStep / MILLI);
             verdicts.stalled(awake);
         }
-        roundTripMillis = Neighbours.quickRoundTrip(peers) / MILLI;
+        linkDelayMillis = Neighbours.quickDelay(peers, distances) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
         boolean askAll = time.step(now, peers.stream().anyMatch(peer -> !joining.contains(peer.id)));
@@ -397,7 +406,8 @@ public final class FailureDetector implements Liveness {
         long awake = stalls.awake();
         Set<Integer> lostWithZone = hasMajority ? SilentZone.lost(peers, awake) : Set.of();
         for (PeerWatch peer : peers) {
-            peer.quiet = peer.unansweredFor(awake) > QUIET;
+            // One lost packet holds up a distant peer's beats until it has been repeated.
+            peer.quiet = peer.unansweredFor(awake) > QUIET + distances.nanosTo(peer.zone) * 3 / 2;
             Verdict verdict =
                     lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
             if (verdict != peer.verdict) {

@@ -23,10 +23,10 @@ final class Neighbours {
     }
 
     /** A slow link of this server's own lengthens them all, while two thirds of its neighbours may be slow themselves. */
-    static long quickRoundTrip(List<PeerWatch> peers) {
+    static long quickDelay(List<PeerWatch> peers, ZoneDistances distances) {
         long[] trips = peers.stream()
                 .filter(peer -> peer.neighbour && peer.verdict == Verdict.UP)
-                .mapToLong(peer -> peer.roundTrip)
+                .mapToLong(peer -> Math.max(0, peer.roundTrip - distances.nanosTo(peer.zone)))
                 .sorted()
                 .toArray();
         return trips.length == 0 ? 0 : trips[(trips.length - 1) / 3];

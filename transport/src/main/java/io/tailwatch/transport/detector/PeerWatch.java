@@ -25,7 +25,7 @@ final class PeerWatch {
     volatile OptionalInt bridge = OptionalInt.empty();
     SelfReport report = SelfReport.NONE;
     boolean neighbour;
-    String zone = "";
+    volatile String zone = "";
 
     /** The awake time at which it was last up, if it ever was. */
     long upAwake;
@@ -101,15 +101,17 @@ final class PeerWatch {
         return beat.hurries() || (beat.asks() && (!asking || before == null || !before.asks()));
     }
 
-    /** Times the round trip that the latest beat ended, unless it began before that. */
-    void timeRoundTrip(long listeningSince) {
+    /** Times the round trip that the latest beat ended, unless it began before that, and says whether it did. */
+    boolean timeRoundTrip(long listeningSince) {
         if (latest != null
                 && echoed
                 && latest.echo().sent() == roundTripStart
                 && roundTripStart - listeningSince >= 0) {
             roundTrip =
                     received - roundTripStart - (latest.sent() - latest.echo().received());
+            return true;
         }
+        return false;
     }
 
     /** See {@link PeerClock#takeSlip}. */

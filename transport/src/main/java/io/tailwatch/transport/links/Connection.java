@@ -58,6 +58,7 @@ final class Connection {
         socket = (NetSocketInternal) netSocket;
         writer = new FrameWriter(socket);
         socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
+        var _ = Retransmission.hasten(socket.channelHandlerContext().channel());
         // Frames that are sent in one turn of the loop share a TLS record, a system call and a segment.
         ChannelHandlerContext vertx = socket.channelHandlerContext();
         vertx.pipeline().addBefore(vertx.name(), null, new FlushConsolidationHandler(MOST_FRAMES_A_FLUSH, true));

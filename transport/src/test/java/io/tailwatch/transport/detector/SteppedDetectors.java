@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 
 /** Failure detectors on simulated time, which can be paused, ended and cut off. */
@@ -33,6 +34,9 @@ final class SteppedDetectors {
     final Set<Integer> lost = new HashSet<>();
     BiPredicate<Integer, Integer> cut = (_, _) -> false;
 
+    /** How much longer a note takes from one server to another. */
+    ToLongBiFunction<Integer, Integer> oneWayMillis;
+
     /** Whether the cut turns connections away, as a firewall may. */
     boolean rejects;
 
@@ -50,6 +54,12 @@ final class SteppedDetectors {
     }
 
     SteppedDetectors(int servers, long seed, IntFunction<String> zoneOf) {
+        this(servers, seed, zoneOf, (_, _) -> 0);
+    }
+
+    SteppedDetectors(
+            int servers, long seed, IntFunction<String> zoneOf, ToLongBiFunction<Integer, Integer> oneWayMillis) {
+        this.oneWayMillis = oneWayMillis;
         monotonicErrors = new long[servers];
         wallErrors = new long[servers];
         time = new SimulatedTime(seed, Instant.parse("2027-01-01T00:00:00Z"));
@@ -136,7 +146,8 @@ final class SteppedDetectors {
                 bytes += note.length;
                 if (!cut.test(self, server)) {
                     loop.after(
-                            Duration.ofNanos(random.nextInt(100_000, 3_000_000)),
+                            Duration.ofNanos(random.nextInt(100_000, 3_000_000))
+                                    .plusMillis(oneWayMillis.applyAsLong(self, server)),
                             () -> whenAwake(server, () -> all.get(server).receive(self, note)));
                 }
             }

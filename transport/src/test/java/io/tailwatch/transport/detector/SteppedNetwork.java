@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Servers a millisecond apart, which all know at once who is down and what the others have announced. */
@@ -39,6 +40,9 @@ public final class SteppedNetwork {
     /** Calls between different servers so far. */
     public final Map<Topic, Integer> calls = new EnumMap<>(Topic.class);
 
+    /** Between the sites, if there are any. A server's site is its id mod 3. */
+    public long siteRoundTripMillis;
+
     public final List<Member> members;
     public final List<End> ends;
     private final List<Runnable> verdictListeners = new ArrayList<>();
@@ -47,10 +51,14 @@ public final class SteppedNetwork {
     private final Map<Integer, Long> stalledSinceMillis = new HashMap<>();
 
     public SteppedNetwork(Platform platform, int servers) {
+        this(platform, servers, _ -> "");
+    }
+
+    public SteppedNetwork(Platform platform, int servers, IntFunction<String> zoneOf) {
         this.platform = platform;
         wire = platform.newLoop("wire");
         members = IntStream.range(0, servers)
-                .mapToObj(id -> new Member(id, "server-" + id, 1, 2))
+                .mapToObj(id -> new Member(id, "server-" + id, 1, 2, zoneOf.apply(id)))
                 .toList();
         ends = IntStream.range(0, servers).mapToObj(End::new).toList();
     }
@@ -96,7 +104,7 @@ public final class SteppedNetwork {
 
         private void send(int other, Duration delay, Runnable arrival) {
             if (isUp(self) && isUp(other) && !silent.contains(self) && !silent.contains(other)) {
-                wire.after(delay, arrival);
+                wire.after(delay.plusMillis(distanceMillis(other) / 2), arrival);
             }
         }
 
@@ -121,6 +129,11 @@ public final class SteppedNetwork {
         @Override
         public void onVerdict(Runnable listener) {
             verdictListeners.add(listener);
+        }
+
+        @Override
+        public long distanceMillis(int server) {
+            return server % 3 == self % 3 ? 0 : siteRoundTripMillis;
         }
 
         @Override
