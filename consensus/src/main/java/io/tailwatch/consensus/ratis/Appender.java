@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.disk.Snapshot;
+import io.tailwatch.consensus.ratis.Pipeline.Append;
 import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -30,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicates to one follower, one round trip at a time, on a thread of its own: reading the log may wait for the disk. A follower
- * that the log cannot serve gets a {@link Snapshot} and starts afresh,
+ * Replicates to one follower, on a thread of its own: reading the log may wait for the disk. A near one gets one append at a time, and a
+ * distant one a {@link Pipeline}. A follower that the log cannot serve gets a {@link Snapshot} and starts afresh,
  * because Ratis's own snapshot install wedges replicas.
  */
 final class Appender extends LogAppenderBase {
@@ -56,9 +58,10 @@ final class Appender extends LogAppenderBase {
     private final HostedMachine machine;
     private final Executor thread;
 
-    /** Whoever sets this may send, and owns the fields that are not volatile until the round trip has ended. */
+    /** Whoever sets this may send, and owns the fields that are not volatile until the last round trip has ended. */
     private final AtomicBoolean busy = new AtomicBoolean(true);
 
+    private final Pipeline pipeline = new Pipeline(BATCH_BYTES);
     private boolean probing;
     private long goal;
     private long goalSetAt = LocalServer.millis();
@@ -130,15 +133,26 @@ final class Appender extends LogAppenderBase {
 
     @Override
     public void notifyLogAppender() {
-        if (busy.get() || !isRunning()) {
-            return;
-        }
-        long committed = getRaftLog().getLastCommittedIndex();
-        long wanted = group == Groups.CONTROL ? committed : awaited;
-        boolean owesCommit = toldCommitted < wanted && wanted <= committed;
-        if ((owesCommit || hasAppendEntries()) && busy.compareAndSet(false, true)) {
+        if (busy.get()) {
+            Append newest = pipeline.open();
+            if (newest != null && isRunning() && hasNewsAfter(newest)) {
+                thread.execute(() -> RatisRaces.tolerate(this::extendPipeline));
+            }
+        } else if (isRunning()
+                && (owesCommit(toldCommitted) || hasAppendEntries())
+                && busy.compareAndSet(false, true)) {
             sendSoon();
         }
+    }
+
+    private boolean hasNewsAfter(Append sent) {
+        return sent.end() < getRaftLog().getNextIndex() || owesCommit(sent.toldCommitted());
+    }
+
+    private boolean owesCommit(long told) {
+        long committed = getRaftLog().getLastCommittedIndex();
+        long wanted = group == Groups.CONTROL ? committed : awaited;
+        return told < wanted && wanted <= committed;
     }
 
     /** Called a few times a second. Heartbeats go on beside a batch, so that a slow disk is not taken for a dead server. */
@@ -177,34 +191,70 @@ final class Appender extends LogAppenderBase {
     }
 
     private void send() {
+        await(this::roundTrip);
+    }
+
+    /** The step gives the milliseconds to wait before the next. */
+    private void await(Supplier<CompletableFuture<Integer>> step) {
         if (isRunning()) {
-            Futures.when(CompletableFuture.completedFuture(0).thenCompose(_ -> roundTrip()), (pause, failure) -> {
+            Futures.when(CompletableFuture.completedFuture(0).thenCompose(_ -> step.get()), (pause, failure) -> {
                 if (failure != null) {
                     LOG.debug("Cannot feed server {}", follower, failure);
                 }
                 probing |= failure != null;
                 if (failure != null || pause > 0) {
+                    pipeline.abandon();
                     sendAfter(failure != null ? RETRY_MILLIS : pause);
-                } else {
-                    busy.set(false);
-                    RatisRaces.tolerate(this::notifyLogAppender);
+                    return;
                 }
+                Append next = pipeline.advance();
+                if (next == null) {
+                    busy.set(false);
+                } else {
+                    await(() -> outcome(next));
+                }
+                RatisRaces.tolerate(this::notifyLogAppender);
             });
         }
     }
 
-    /** Gives the milliseconds to wait before the next. */
     private CompletableFuture<Integer> roundTrip() {
-        long next = getFollower().getNextIndex();
-        TermIndex previous = getPrevious(next);
+        TermIndex previous = getPrevious(getFollower().getNextIndex());
         if (previous == null) {
             // A snapshot is large, so it goes only to a server that answers.
             return append(List.of(), null).thenCompose(bytes -> bytes.length > 0 ? sendSnapshot() : retry());
         }
-        List<LogEntryProto> batch = probing ? List.of() : batch(next);
+        Append sent = appendAfter(previous);
+        // A short round trip is mostly the follower's write, which the next append waits for in any case.
+        if (!probing && !isJoining() && local.liveness().isDistant(follower)) {
+            pipeline.add(sent);
+            notifyLogAppender();
+        }
+        return outcome(sent);
+    }
+
+    private void extendPipeline() {
+        Append newest = pipeline.open();
+        if (newest != null && isRunning() && hasNewsAfter(newest)) {
+            TermIndex previous = getPrevious(newest.end());
+            if (previous != null) {
+                pipeline.add(appendAfter(previous));
+            }
+        }
+    }
+
+    private Append appendAfter(TermIndex previous) {
+        long from = previous.getIndex() + 1;
+        List<LogEntryProto> batch = probing ? List.of() : batch(from);
+        int bytes = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
         long committed = getRaftLog().getLastCommittedIndex();
-        return append(batch, previous).thenCompose(bytes -> {
+        return new Append(from, from + batch.size(), bytes, committed, append(batch, previous));
+    }
+
+    private CompletableFuture<Integer> outcome(Append sent) {
+        return sent.reply().thenCompose(bytes -> {
             if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {
+                pipeline.abandon();
                 return sendSnapshot();
             }
             AppendReply reply = bytes.length > Long.BYTES ? AppendReply.decode(bytes) : null;
@@ -212,15 +262,16 @@ final class Appender extends LogAppenderBase {
                 return retry();
             }
             if (reply.proto().getResult() != AppendResult.SUCCESS) {
+                pipeline.abandon();
                 long wanted =
                         Math.max(reply.proto().getNextIndex(), reply.proto().getFollowerCommit() + 1);
                 resumeAt(Math.min(wanted, getRaftLog().getNextIndex()));
-                return wanted == next ? retry() : CompletableFuture.completedFuture(0);
+                return wanted == sent.from() ? retry() : CompletableFuture.completedFuture(0);
             }
-            toldCommitted = Math.min(committed, previous.getIndex() + batch.size());
-            long matched = previous.getIndex() + batch.size();
+            long matched = sent.end() - 1;
+            toldCommitted = sent.toldCommitted();
             // One that has every entry and stays unusable cannot write its ledger, and is given up in the end.
-            if (!isJoining() || reply.usable() >= 0 || matched < committed) {
+            if (!isJoining() || reply.usable() >= 0 || matched < sent.committed()) {
                 progressAt = LocalServer.millis();
                 getFollower().updateLastRpcResponseTime();
             }
@@ -229,8 +280,7 @@ final class Appender extends LogAppenderBase {
             if (isJoining() && reply.usable() >= 0) {
                 allowVote();
             }
-            int sent = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
-            return CompletableFuture.completedFuture(isJoining() ? sent / MOVE_BYTES_PER_MILLI : 0);
+            return CompletableFuture.completedFuture(isJoining() ? sent.bytes() / MOVE_BYTES_PER_MILLI : 0);
         });
     }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ final class Group {
     private final LeaderElection election;
     private final ReplicaMover mover;
     private final RepeatedFailure failures;
+    private final AppendQueue appends = new AppendQueue(this::append, this::submit);
     private final AtomicBoolean tending = new AtomicBoolean();
     private final AtomicBoolean hurried = new AtomicBoolean();
     private volatile boolean elsewhere;
@@ -273,7 +275,7 @@ final class Group {
             } else if (replica == null || replica.failure().isPresent()) {
                 reply = kind == Messenger.Kind.APPEND && keeper.isEmpty() ? AppendReply.NEEDS_SNAPSHOT : reply;
             } else if (kind == Messenger.Kind.APPEND) {
-                return append(replica, request);
+                return appends.add(Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER));
             } else if (kind == Messenger.Kind.VOTE) {
                 reply = keeper.gate().vote(replica, request);
             } else if (kind == Messenger.Kind.CAMPAIGN) {
@@ -293,9 +295,18 @@ final class Group {
     }
 
     /** A replica in doubt is judged between two writes, which on a busy disk its turn to be tended may never be. */
-    private CompletableFuture<byte[]> append(Replica replica, byte[] request) throws IOException {
-        CompletableFuture<byte[]> reply = keeper.gate().append(replica, request);
-        return keeper.isVouchedFor() ? reply : Futures.after(reply, (_, _) -> attempt(keeper::noteProgress));
+    private CompletableFuture<byte[]> append(AppendEntriesRequestProto request) {
+        Replica replica = keeper.replica();
+        try {
+            // One that was held may have outlived its replica.
+            if (!closed && replica != null && replica.failure().isEmpty()) {
+                CompletableFuture<byte[]> reply = keeper.gate().append(replica, request);
+                return keeper.isVouchedFor() ? reply : Futures.after(reply, (_, _) -> attempt(keeper::noteProgress));
+            }
+        } catch (RuntimeException e) {
+            failures.note(e);
+        }
+        return CompletableFuture.completedFuture(Messenger.REFUSED);
     }
 
     /** False only once the group is closed. */

@@ -185,8 +185,7 @@ final class ReplicaGate {
      * Ratis answers from its log in memory, and its flush index stays too high until a truncation has run. So all but
      * bare heartbeats are refused while a write is under way, and memory and disk are equal whenever it is asked.
      */
-    CompletableFuture<byte[]> append(Replica replica, byte[] bytes) throws IOException {
-        var request = Messenger.parse(AppendEntriesRequestProto.parser(), bytes, Messenger.HEADER);
+    CompletableFuture<byte[]> append(Replica replica, AppendEntriesRequestProto request) {
         Fence now = fence;
         boolean current = request.getLeaderTerm() >= replica.info().getCurrentTerm();
         if (now == null) {

@@ -265,8 +265,7 @@ class AcknowledgementTest {
                 .setServerRequest(address(2, SELF))
                 .setLeaderTerm(3)
                 .setLeaderCommit(10);
-        assertThat(succeeds(keeper.gate().append(replica(), Messenger.serialize(Messenger.HEADER, heartbeat.build()))))
-                .isTrue();
+        assertThat(succeeds(keeper.gate().append(replica(), heartbeat.build()))).isTrue();
         assertThat(replica().log().getLastCommittedIndex()).isEqualTo(4);
     }
 
@@ -440,7 +439,7 @@ class AcknowledgementTest {
                 .setLeaderTerm(term)
                 .setPreviousLog(previous.toProto())
                 .addAllEntries(entries);
-        return keeper.gate().append(replica(), Messenger.serialize(Messenger.HEADER, request.build()));
+        return keeper.gate().append(replica(), request.build());
     }
 
     private RaftRpcRequestProto.Builder address(int from, int to) {

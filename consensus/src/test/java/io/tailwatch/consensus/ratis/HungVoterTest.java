@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +65,11 @@ class HungVoterTest {
 
                 if (waiting.isDone()) {
                     ReplicaKeeper keeper = cluster.get(hung).keeper(CONTROL);
-                    var _ = keeper.gate().append(Objects.requireNonNull(keeper.replica()), waiting.join());
+                    var _ = keeper.gate()
+                            .append(
+                                    Objects.requireNonNull(keeper.replica()),
+                                    Messenger.parse(
+                                            AppendEntriesRequestProto.parser(), waiting.join(), Messenger.HEADER));
                     assertThat(cluster.get(hung).wasUndone(CONTROL, resumed)).isFalse();
                 }
             }

@@ -75,7 +75,17 @@ class MembershipSeedsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noEntryIsLostAndEveryChangeEnds(long seed) throws IOException {
-        try (var cluster = new TestCluster(folder, SERVERS, SHARDS, IMPATIENT).behindRelays()) {
+        play(seed, new TestCluster(folder, SERVERS, SHARDS, IMPATIENT).behindRelays());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norWhileAppendsArePipelined(long seed) throws IOException {
+        play(seed, new TestCluster(folder, SERVERS, SHARDS, IMPATIENT).distant());
+    }
+
+    private static void play(long seed, TestCluster cluster) throws IOException {
+        try (cluster) {
             var play = new Play(cluster, new SplittableRandom(seed));
             try {
                 for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {

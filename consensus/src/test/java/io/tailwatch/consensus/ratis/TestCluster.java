@@ -204,6 +204,12 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    /** Far enough apart for appends to be pipelined. */
+    TestCluster distant() {
+        members.forEach(member -> slow(member.id(), Duration.ofMillis(2)));
+        return behindRelays();
+    }
+
     TestCluster withStamps() {
         stamped = true;
         return this;
