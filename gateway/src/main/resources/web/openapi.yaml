@@ -1029,6 +1029,7 @@ components:
         clock: {type: string, enum: [wall, manual]}
         tick_ms: {type: integer}
         close_delay_ms: {type: integer}
+        deadline_delay_ms: {type: integer, description: From a tick's close to its deadline.}
         window: {type: integer}
         fixed_through: {type: integer, format: int64, description: 'The newest tick whose queries are final, or -1.'}
         control_leader: {type: [integer, 'null']}

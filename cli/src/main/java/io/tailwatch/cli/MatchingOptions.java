@@ -25,7 +25,17 @@ final class MatchingOptions {
     ClusterSettings settings(
             @Nullable Integer servers, @Nullable Integer port, @Nullable String clock, TickOptions ticks) {
         return new ClusterSettings(
-                servers, port, clock, shards, window, ticks.tickMillis, ticks.closeDelayMillis, partition, null);
+                servers,
+                port,
+                clock,
+                shards,
+                window,
+                ticks.tickMillis,
+                ticks.closeDelayMillis,
+                partition,
+                null,
+                null,
+                ticks.deadlineDelayMillis);
     }
 
     boolean anyNamed() {

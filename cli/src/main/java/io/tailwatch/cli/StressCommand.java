@@ -189,10 +189,7 @@ final class StressCommand {
             if (status.path("clock").asText().equals("manual")) {
                 throw new BadInputException("stress needs a cluster on the wall clock");
             }
-            Schedule schedule = new Schedule(
-                    false,
-                    status.path("tick_ms").asLong(),
-                    status.path("close_delay_ms").asLong());
+            Schedule schedule = Schedule.ofStatus(status);
             stress.run(caller, client, schedule, Duration.ofSeconds(target.seconds));
             caller.report().forEach(System.out::println);
         }

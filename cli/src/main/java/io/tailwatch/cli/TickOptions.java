@@ -16,7 +16,14 @@ final class TickOptions {
     @Nullable
     Long closeDelayMillis;
 
+    @Option(
+            names = "--deadline-ms",
+            paramLabel = "MS",
+            description = "How long after its close a tick's results are due, from one tick to two (default: one).")
+    @Nullable
+    Long deadlineDelayMillis;
+
     boolean anyNamed() {
-        return tickMillis != null || closeDelayMillis != null;
+        return tickMillis != null || closeDelayMillis != null || deadlineDelayMillis != null;
     }
 }

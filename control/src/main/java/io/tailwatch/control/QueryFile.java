@@ -75,12 +75,13 @@ public final class QueryFile {
         }
     }
 
-    /** The clock is {@code wall} or {@code manual}. Three replicas are not named. */
+    /** The clock is {@code wall} or {@code manual}. Three replicas are not named, nor is a {@link Schedule#slackMillis slack} of 0. */
     public record Settings(
             int shards,
             int window,
             long tickMs,
             long closeDelayMs,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long slackMs,
             String clock,
             String partition,
 
@@ -94,16 +95,23 @@ public final class QueryFile {
         public static Settings of(int shards, int window, Schedule schedule, String partition) {
             String clock = schedule.manual() ? "manual" : "wall";
             return new Settings(
-                    shards, window, schedule.tickMillis(), schedule.closeDelayMillis(), clock, partition, null);
+                    shards,
+                    window,
+                    schedule.tickMillis(),
+                    schedule.closeDelayMillis(),
+                    schedule.slackMillis(),
+                    clock,
+                    partition,
+                    null);
         }
 
         public Settings withReplicas(int count) {
             Integer named = count == ClusterConfig.USUAL_REPLICAS ? null : count;
-            return new Settings(shards, window, tickMs, closeDelayMs, clock, partition, named);
+            return new Settings(shards, window, tickMs, closeDelayMs, slackMs, clock, partition, named);
         }
 
         public Schedule schedule() {
-            return new Schedule(clock.equals("manual"), tickMs, closeDelayMs);
+            return new Schedule(clock.equals("manual"), tickMs, closeDelayMs, slackMs);
         }
     }
 

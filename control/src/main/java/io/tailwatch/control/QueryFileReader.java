@@ -235,6 +235,7 @@ public final class QueryFileReader implements Closeable {
         within("lead", read.lead(), 0, MOST);
         within("fixed_through", read.fixedThrough(), -1, Query.FOREVER - 1);
         within("tick_ms", read.settings().tickMs(), 1, MOST);
+        within("slack_ms", read.settings().slackMs(), 0, read.settings().tickMs());
         return read;
     }
 

@@ -103,10 +103,7 @@ final class ClusterTime implements InstantSource, AutoCloseable {
         if (status.path("clock").asText().equals("manual")) {
             throw new ConnectException("the cluster is on the manual clock, and the connectors need the wall clock");
         }
-        Schedule schedule = new Schedule(
-                false,
-                status.path("tick_ms").asLong(),
-                status.path("close_delay_ms").asLong());
+        Schedule schedule = Schedule.ofStatus(status);
         long renewedTick = status.path("shards")
                 .valueStream()
                 .mapToLong(shard -> shard.path("first_tick").asLong())

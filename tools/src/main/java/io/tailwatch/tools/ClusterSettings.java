@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param partition {@code cost} or {@code count}
  * @param zones how many zones a cluster on this machine pretends to have
  * @param replicas of each shard
+ * @param deadlineDelayMillis from a close to its deadline
  */
 public record ClusterSettings(
         @Nullable Integer servers,
@@ -34,7 +35,8 @@ public record ClusterSettings(
         @Nullable Long closeDelayMillis,
         @Nullable String partition,
         @Nullable Integer zones,
-        @Nullable Integer replicas) {
+        @Nullable Integer replicas,
+        @Nullable Long deadlineDelayMillis) {
     public static final int DEFAULT_SERVERS = 3;
     public static final int DEFAULT_WINDOW = 60;
     public static final int MAX_WINDOW = 3600;
@@ -68,7 +70,7 @@ public record ClusterSettings(
             @Nullable Long closeDelayMillis,
             @Nullable String partition,
             @Nullable Integer zones) {
-        this(servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, null);
+        this(servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, null, null);
     }
 
     /** This many servers, and otherwise the defaults. */
@@ -78,17 +80,47 @@ public record ClusterSettings(
 
     public ClusterSettings withPort(int newPort) {
         return new ClusterSettings(
-                servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, replicas);
+                servers,
+                newPort,
+                clock,
+                shards,
+                window,
+                tickMillis,
+                closeDelayMillis,
+                partition,
+                zones,
+                replicas,
+                deadlineDelayMillis);
     }
 
     public ClusterSettings withZones(@Nullable Integer count) {
         return new ClusterSettings(
-                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, count, replicas);
+                servers,
+                port,
+                clock,
+                shards,
+                window,
+                tickMillis,
+                closeDelayMillis,
+                partition,
+                count,
+                replicas,
+                deadlineDelayMillis);
     }
 
     public ClusterSettings withReplicas(@Nullable Integer count) {
         return new ClusterSettings(
-                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, count);
+                servers,
+                port,
+                clock,
+                shards,
+                window,
+                tickMillis,
+                closeDelayMillis,
+                partition,
+                zones,
+                count,
+                deadlineDelayMillis);
     }
 
     /** The zone of a server of a cluster on this machine. */
@@ -100,7 +132,17 @@ public record ClusterSettings(
     public ClusterSettings withShardsAtMost(long most) {
         int few = Objects.requireNonNullElse(shards, (int) Math.min(most, defaultShards(serverCount())));
         return new ClusterSettings(
-                servers, port, clock, few, window, tickMillis, closeDelayMillis, partition, zones, replicas);
+                servers,
+                port,
+                clock,
+                few,
+                window,
+                tickMillis,
+                closeDelayMillis,
+                partition,
+                zones,
+                replicas,
+                deadlineDelayMillis);
     }
 
     private int defaultShards(int servers) {
@@ -130,6 +172,7 @@ public record ClusterSettings(
     /** With another cluster's settings in place of the defaults. */
     ClusterSettings orElse(QueryFile.Settings theirs, int members) {
         Integer named = replicas == null ? theirs.replicas() : replicas;
+        long tick = Objects.requireNonNullElse(tickMillis, theirs.tickMs());
         return new ClusterSettings(
                 servers,
                 port,
@@ -141,11 +184,12 @@ public record ClusterSettings(
                                 members,
                                 Objects.requireNonNullElse(named, ClusterConfig.USUAL_REPLICAS))),
                 Objects.requireNonNullElse(window, theirs.window()),
-                Objects.requireNonNullElse(tickMillis, theirs.tickMs()),
+                tick,
                 Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
                 Objects.requireNonNullElse(partition, theirs.partition()),
                 zones,
-                named);
+                named,
+                Objects.requireNonNullElse(deadlineDelayMillis, tick + Math.min(tick, theirs.slackMs())));
     }
 
     public ClusterConfig newConfig(List<Member> members) {
@@ -157,12 +201,15 @@ public record ClusterSettings(
             throw new BadInputException("--replicas %d needs that many servers, not %d: add some, or name --replicas 3"
                     .formatted(replicas, members.size()));
         }
+        long tick = Objects.requireNonNullElse(tickMillis, Schedule.WALL.tickMillis());
+        requireRange("--deadline-ms", deadlineDelayMillis, tick, 2 * tick);
         Schedule schedule = new Schedule(
                 "manual".equals(clock),
-                Objects.requireNonNullElse(tickMillis, Schedule.WALL.tickMillis()),
-                Objects.requireNonNullElse(closeDelayMillis, Schedule.WALL.closeDelayMillis()));
+                tick,
+                Objects.requireNonNullElse(closeDelayMillis, Schedule.WALL.closeDelayMillis()),
+                Objects.requireNonNullElse(deadlineDelayMillis, tick) - tick);
         return new ClusterConfig(
-                        ClusterConfig.FORMAT,
+                        schedule.slackMillis() == 0 ? ClusterConfig.FORMAT : ClusterConfig.NEWEST_FORMAT,
                         UUID.randomUUID().toString(),
                         members,
                         Objects.requireNonNullElse(shards, defaultShards(members.size())),
@@ -184,6 +231,7 @@ public record ClusterSettings(
         requireSame(folder, "--window", window, stored.window());
         requireSame(folder, "--tick-ms", tickMillis, schedule.tickMillis());
         requireSame(folder, "--close-delay-ms", closeDelayMillis, schedule.closeDelayMillis());
+        requireSame(folder, "--deadline-ms", deadlineDelayMillis, schedule.deadlineDelayMillis());
         requireSame(folder, "--partition", partition, stored.partition());
         requireSame(
                 folder,

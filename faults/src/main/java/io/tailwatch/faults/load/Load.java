@@ -57,10 +57,7 @@ public final class Load implements AutoCloseable {
         if (!status.required("clock").asText().equals("wall")) {
             throw new BadInputException("the fault test needs a cluster on the wall clock");
         }
-        Schedule schedule = new Schedule(
-                false,
-                status.required("tick_ms").asLong(),
-                status.required("close_delay_ms").asLong());
+        Schedule schedule = Schedule.ofStatus(status);
         window = status.required("window").asInt();
         history.accept(new Event.Setup(History.FORMAT, schedule, window, faultsKnown));
         context = new LoadContext(wire, schedule, history.andThen(health));

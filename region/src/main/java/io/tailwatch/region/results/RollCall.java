@@ -55,9 +55,10 @@ final class RollCall {
         first = ticks.getFirst();
     }
 
-    /** Whether the fetch began as its tick closed. A later one may be a subscriber's return, which is owed all that others have had. */
+    /** Whether the fetch began as its tick closed, or as the tick before was written in time. A later one may be a subscriber's return, which is owed all that others have had. */
     boolean isPunctual() {
-        return !schedule.manual() && startMillis <= schedule.closeMillis(first.tick()) + schedule.tickMillis() / 10;
+        return !schedule.manual()
+                && startMillis <= schedule.deadlineMillis(first.tick() - 1) + schedule.tickMillis() / 10;
     }
 
     /** The server has said all that it has. */

@@ -28,9 +28,9 @@ final class Deadlines {
         return hasCome(parts.clock().afterClose(tick, parts.timing().higherTiersMillis()));
     }
 
-    /** Never on the manual clock. */
-    boolean hasClosed(long tick) {
-        return hasCome(parts.clock().afterClose(tick, 0));
+    /** For a pause that began so long after the tick's close. Never on the manual clock. */
+    boolean pauseIsOver(long tick, long startMillis) {
+        return hasCome(parts.clock().afterClose(tick + 1, parts.timing().pauseOverrunMillis(startMillis)));
     }
 
     long latestFetchMillis(long tick) {

@@ -201,7 +201,7 @@ final class Pause {
     }
 
     private boolean isOver(RegionView now) {
-        return deadlines.hasClosed(now.tick() + 1);
+        return deadlines.pauseIsOver(now.tick(), timeline.searchedMs());
     }
 
     /** The next tick's queries if it is fixed, or else those of the last one that is. */

@@ -72,6 +72,6 @@ public record TickParts(
     }
 
     TickTiming timing() {
-        return new TickTiming(config.schedule().tickMillis());
+        return new TickTiming(config.schedule().tickMillis(), config.schedule().searchSlackMillis());
     }
 }

@@ -2,8 +2,12 @@ package io.tailwatch.region.tick;
 
 import java.time.Duration;
 
-/** Every duration of the tick driver. */
-record TickTiming(long tickMillis) {
+/**
+ * Every duration of the tick driver.
+ *
+ * @param slackMillis see {@link io.tailwatch.model.Schedule#searchSlackMillis}
+ */
+record TickTiming(long tickMillis, long slackMillis) {
     /** Between looks at what sends no event, such as heartbeats' news, and between tries of a call that failed. */
     static final Duration RECHECK = Duration.ofMillis(50);
 
@@ -48,7 +52,15 @@ record TickTiming(long tickMillis) {
 
     /** When the higher tiers stop. The others' events wait for those, and their next tick needs a whole pause. */
     long higherTiersMillis() {
-        return tickMillis * 3 / 4;
+        return tickMillis * 3 / 4 + slackMillis;
+    }
+
+    /**
+     * For how long after the next tick's close a pause goes on, if it began so long after its own tick's. Searches that use the slack would
+     * otherwise leave no time for a plan, and so make every later tick dearer. An overloaded region thus keeps its rhythm, only later.
+     */
+    long pauseOverrunMillis(long startMillis) {
+        return Math.clamp(startMillis - tickMillis * 5 / 6, 0, slackMillis);
     }
 
     /** A healthy tick's regions finish within this of each other. */

@@ -105,10 +105,7 @@ public final class Bench {
         if (status.path("clock").asText().equals("manual")) {
             throw new BadInputException("bench needs a cluster on the wall clock; use replay for the manual one");
         }
-        schedule = new Schedule(
-                false,
-                status.path("tick_ms").asLong(),
-                status.path("close_delay_ms").asLong());
+        schedule = Schedule.ofStatus(status);
         window = status.path("window").asInt();
         unsentTraffic = traffic;
         clock.set(client);
