@@ -194,8 +194,12 @@ public final class ShardedLog implements PositionLog {
             SaveRequest request = SaveRequest.read(message);
             return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
         });
-        parts.peers().serve(Topic.WATERMARK, (_, watermark) -> {
-            gateways.hear(Watermark.read(watermark));
+        parts.peers().serve(Topic.WATERMARK, (_, message) -> {
+            Watermark watermark = Watermark.read(message);
+            gateways.hear(watermark);
+            if (watermark.tick() <= parts.clock().closed()) {
+                parts.loop().execute(this::tendSeals);
+            }
             return CompletableFuture.completedFuture(new byte[0]);
         });
         parts.peers().serve(Topic.REPEAT_POSITIONS, (leader, request) -> {

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * for every shard, so nothing waits for one that is down. Thread-safe, so that a reply wakes no loop.
  */
 public final class LeaderCalls {
-    /** A reply this long overdue has the way to its server checked. */
+    /** A reply this long overdue, beyond its two round trips, has the way to its server checked. */
     private static final Duration OVERDUE = Duration.ofMillis(50);
 
     /** Every request waits for every shard, so a sender's connections are all taken soon after its leader has been quiet this long. */
@@ -109,7 +109,7 @@ public final class LeaderCalls {
                 .thenApply(Outcomes::readAll)
                 .exceptionally(failure -> request.all(
                         Failures.cause(failure) instanceof NotSentException ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN));
-        checkAfter(OVERDUE, leader, request, reply);
+        checkAfter(OVERDUE.plusMillis(2 * shards.liveness().distanceMillis(leader)), leader, request, reply);
         // A copy that went by a detour is one more attempt, whose outcome is not known.
         return reply.thenApply(
                 own -> copied.get() ? own.stream().map(Outcomes.HIDDEN::then).toList() : own);

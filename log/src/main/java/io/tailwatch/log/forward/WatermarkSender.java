@@ -31,7 +31,8 @@ final class WatermarkSender {
     private void plan(long tick) {
         if (!due) {
             due = true;
-            long wait = parts.rounds().watermarkMillis(tick) - parts.liveness().nowMillis();
+            long wait = parts.rounds().watermarkMillis(tick, parts.liveness().hasDistantMembers())
+                    - parts.liveness().nowMillis();
             parts.loop().after(Duration.ofMillis(Math.max(0, wait)), () -> give(Math.min(tick, nextToClose())));
         }
     }

@@ -22,19 +22,25 @@ public final class AwaitedGateways {
     /** Call it after offering the positions that came before the watermark. */
     public void hear(Watermark watermark) {
         if (watermark.goesOn()
-                && parts.clock().millisSinceClose(watermark.tick())
-                        < parts.rounds().watermarkWait().toMillis()) {
+                && parts.clock().millisSinceClose(watermark.tick()) < patienceMillis(watermark.gateway())) {
             promised.put(watermark.gateway(), watermark.tick() + 1);
         } else {
             promised.remove(watermark.gateway());
         }
     }
 
-    boolean anyFor(long tick) {
+    /** A distant gateway's watermark takes half a round trip, and a packet that is lost before it up to two more. */
+    private long patienceMillis(int gateway) {
+        return parts.rounds().watermarkWait().toMillis() + parts.liveness().distanceMillis(gateway) * 5 / 2;
+    }
+
+    /** For a seal that has waited so long. */
+    boolean anyFor(long tick, long waitedMillis) {
         return promised.entrySet().stream()
                 .filter(promise -> promise.getValue() == tick)
                 .map(Map.Entry::getKey)
-                .anyMatch(gateway ->
-                        parts.liveness().isUp(gateway) && !parts.liveness().isQuiet(gateway));
+                .anyMatch(gateway -> waitedMillis < patienceMillis(gateway)
+                        && parts.liveness().isUp(gateway)
+                        && !parts.liveness().isQuiet(gateway));
     }
 }

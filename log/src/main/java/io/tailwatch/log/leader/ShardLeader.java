@@ -417,7 +417,7 @@ public final class ShardLeader {
             noticedCloseNanos = parts.nanos();
         }
         sealIsPutOff = parts.nanos() - sealFromNanos < 0
-                || (parts.nanos() - noticedCloseNanos < rounds.watermarkWait().toNanos() && gateways.anyFor(closed));
+                || gateways.anyFor(closed, (parts.nanos() - noticedCloseNanos) / 1_000_000);
         leading = leads();
         sealIsPutOff |= leading && awaitsSeal(closed) && sealed < closed && repeats.holdsUp(closed);
         return leading

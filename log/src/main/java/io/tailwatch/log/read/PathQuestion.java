@@ -119,6 +119,10 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return kind == Kind.PATHS && PathServer.purposeOf(request) == purpose;
     }
 
+    boolean isForARegion() {
+        return kind == Kind.PATHS || kind == Kind.TRAILS;
+    }
+
     boolean isExport() {
         return kind == Kind.POSITIONS || kind == Kind.NEWEST_POSITIONS;
     }

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.paths.handoff.PathServer.Purpose;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Peers;
@@ -18,10 +19,18 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A region's side of reading paths. Every reader asks a shard's leader first: it learns of a seal before the others,
  * and the work that a tick's readers share is then done on one replica only. Once the tick has closed, a replica that is
- * quiet is not waited for.
+ * quiet is not waited for, nor is one that takes twice as long as the other shards.
+ *
+ * <p>A distant leader's paths are read from a near replica instead. The news of a seal is one packet, while paths take a round trip
+ * longer to send, and often lose one. See journal/three-sites.md.
  */
 public final class PathReader {
     private static final Duration TIMEOUT = PathService.LONGEST_HOLD.multipliedBy(4);
+
+    /** Beyond the round trips of a seal. Then a second replica may be asked for a tick's step. */
+    private static final long STEP_PATIENCE_MILLIS = 100;
+
+    private static final int LAGS_BY = 2;
 
     private final Shards shards;
     private final Absence absence;
@@ -77,6 +86,9 @@ public final class PathReader {
                 reads.stream().filter(read -> !read.question.isExport()).toList();
         if (live.size() <= Math.ceilDiv(shards.layouts().lasting().count(), 4)) {
             live.forEach(read -> read.asked.forEach(peers::suspect));
+            if (shards.layouts().lasting().count() > 1) {
+                live.forEach(read -> read.othersTookMillis = Math.min(read.othersTookMillis, read.waitedMillis()));
+            }
         }
     }
 
@@ -88,7 +100,11 @@ public final class PathReader {
         private final Set<Integer> asked = new TreeSet<>();
         private final Set<Integer> declined = new TreeSet<>();
 
+        private final long startMillis = shards.liveness().nowMillis();
         private int group = Shards.FORGOTTEN;
+
+        /** How long it had waited when most shards had answered. */
+        private long othersTookMillis = Long.MAX_VALUE;
 
         Read(PathQuestion question, boolean waits) {
             this.question = question;
@@ -146,10 +162,19 @@ public final class PathReader {
                 return Shards.NOBODY;
             }
             int leader = shards.leader(group);
+            int near = question.isForARegion() ? shards.nearReplica(group) : Shards.NOBODY;
+            if (near != Shards.NOBODY && !declined.contains(near)) {
+                if (asked.add(near)) {
+                    return near;
+                }
+                if (isWorthWaitingFor(near) && !isOverdueStep()) {
+                    return Shards.NOBODY;
+                }
+            }
             if (leader != Shards.NOBODY && !declined.contains(leader) && asked.add(leader)) {
                 return leader;
             }
-            if (asked.stream().anyMatch(this::isWorthWaitingFor)) {
+            if (asked.stream().anyMatch(this::isWorthWaitingFor) && !(asked.size() == 1 && lagsOtherShards())) {
                 return Shards.NOBODY;
             }
             for (int replica : shards.replicas(group)) {
@@ -173,6 +198,28 @@ public final class PathReader {
                 return choose(false);
             }
             return Shards.NOBODY;
+        }
+
+        private long waitedMillis() {
+            return Math.min(
+                    shards.clock().millisSinceClose(question.tick()),
+                    shards.liveness().nowMillis() - startMillis);
+        }
+
+        /** Larger reads take long by themselves. A replica that cannot begin one declines it. */
+        private boolean isOverdueStep() {
+            long waited = waitedMillis();
+            return waited > STEP_PATIENCE_MILLIS
+                    && shards.replicas(group).stream()
+                            .allMatch(replica -> waited
+                                    > STEP_PATIENCE_MILLIS
+                                            + 3 * shards.liveness().distanceMillis(replica))
+                    && question.isFor(Purpose.STEP);
+        }
+
+        /** When every shard is slow, a second replica would only add to the work. */
+        private boolean lagsOtherShards() {
+            return waitedMillis() / LAGS_BY >= othersTookMillis && isOverdueStep();
         }
 
         private boolean isWorthWaitingFor(int server) {

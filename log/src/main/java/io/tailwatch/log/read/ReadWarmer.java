@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Does in the pauses between ticks what reads would otherwise wait for. Every replica gets the keys, and a leader works ahead. A follower
+ * Does in the pauses between ticks what reads would otherwise wait for. Every replica gets the keys, and one that regions read works ahead. Another
  * practises serving if it may soon lead, or if its server leads nothing that would keep that code compiled. On the log's loop.
  */
 public final class ReadWarmer {
@@ -73,7 +73,9 @@ public final class ReadWarmer {
         Schedule schedule = clock.schedule();
         return sealed >= clock.closed() - 1
                 && clock.millisSinceClose(sealed)
-                        >= (searched.getAsLong() >= sealed ? earliestMillis(schedule) : schedule.searchMillis());
+                        >= (searched.getAsLong() >= sealed
+                                ? earliestMillis(schedule)
+                                : schedule.searchMillis() - schedule.searchSlackMillis());
     }
 
     /** After a close. */
@@ -84,15 +86,16 @@ public final class ReadWarmer {
     /** A follower asks a tick after the last key tick, or the leader would key at its bidding, amid its own searches. */
     private CompletableFuture<Void> getKeys(int group, ShardMachine machine, long epoch, long sealed) {
         PathServer paths = machine.paths();
-        boolean leads = leads(group);
-        boolean lacks = leads ? !paths.keysCheaply(epoch) : !paths.hasKeys(epoch) && sealed > window.lastKeyTick(epoch);
+        boolean serves = serves(group, paths, sealed);
+        boolean lacks =
+                serves ? !paths.keysCheaply(epoch) : !paths.hasKeys(epoch) && sealed > window.lastKeyTick(epoch);
         if (!lacks || !relay.isUsed()) {
             return CompletableFuture.completedFuture(null);
         }
         return relay.ask(group, epoch)
                 .thenCompose(keys -> run(Priority.BACKGROUND, machine, () -> {
                     keys.ifPresent(given -> paths.adoptKeys(epoch, given));
-                    if (keys.isPresent() && leads) {
+                    if (keys.isPresent() && serves) {
                         paths.learnToKey(epoch);
                     }
                 }));
@@ -100,7 +103,7 @@ public final class ReadWarmer {
 
     private CompletableFuture<Void> prepare(int group, ShardMachine machine, long sealed) {
         PathServer paths = machine.paths();
-        if (leads(group)) {
+        if (serves(group, paths, sealed)) {
             // The next reads wait for what is done just before an epoch, so that must not starve.
             Priority priority = window.epochOf(sealed + 1) > sealed ? Priority.LIVE : Priority.BACKGROUND;
             return run(priority, machine, () -> paths.workAhead(sealed));
@@ -112,6 +115,11 @@ public final class ReadWarmer {
                 paths.warmUp(sealed);
             }
         });
+    }
+
+    /** A distant leader's follower serves the regions near it. They fetch by an epoch's keys before it could have copied those. */
+    private boolean serves(int group, PathServer paths, long sealed) {
+        return leads(group) || (parts.shards().nearReplica(group) != Shards.NOBODY && paths.hasReadersAt(sealed - 1));
     }
 
     private boolean mayLeadSoon(int group) {

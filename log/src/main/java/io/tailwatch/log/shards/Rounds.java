@@ -51,14 +51,17 @@ public record Rounds(Schedule schedule) {
         return isClosing(tick, millis, 2 * lengthMillis());
     }
 
-    /** When a gateway says that it has answered the last call. */
-    public long watermarkMillis(long tick) {
-        return schedule.closeMillis(tick) - LAST_CALL_MILLIS * 4 / 5;
+    /**
+     * When a gateway says that it has answered the last call. What it takes after that still reaches a near leader before the seal, but
+     * not a distant one.
+     */
+    public long watermarkMillis(long tick, boolean hasDistantLeaders) {
+        return schedule.closeMillis(tick) - (hasDistantLeaders ? 1 : LAST_CALL_MILLIS * 4 / 5);
     }
 
     /** The longest that a seal waits for that. It outlasts a collection, which holds up that server's region as long. */
     public Duration watermarkWait() {
-        return Duration.ofMillis(lengthMillis());
+        return Duration.ofMillis(lengthMillis() + schedule.slackMillis() / 2);
     }
 
     /** Whether a leader that runs and waits for nobody would have sealed by then. */

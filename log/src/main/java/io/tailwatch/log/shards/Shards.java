@@ -6,6 +6,7 @@ import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.transport.Liveness;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -56,6 +57,19 @@ public record Shards(int founding, Groups groups, Liveness liveness, TickClock c
     /** Whether this server and enough of the group's replicas are up for it to have a leader soon, if it has none. */
     public boolean canCommit(int group) {
         return liveness.hasMajority() && groups.hasQuorum(group);
+    }
+
+    /** A replica that is much nearer than the leader is, or than the next may be, else {@link #NOBODY}. */
+    public int nearReplica(int group) {
+        List<Integer> replicas = replicas(group);
+        int leader = leader(group);
+        long farMillis = leader != NOBODY
+                ? liveness.distanceMillis(leader)
+                : replicas.stream().mapToLong(liveness::distanceMillis).max().orElse(0);
+        return replicas.stream()
+                .filter(replica -> liveness.distanceMillis(replica) <= farMillis - Liveness.DISTANT_MILLIS)
+                .min(Comparator.comparingLong(liveness::distanceMillis))
+                .orElse(NOBODY);
     }
 
     /** The replicas that are up, in order of id. */

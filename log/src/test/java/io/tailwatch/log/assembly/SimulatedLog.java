@@ -217,6 +217,15 @@ public final class SimulatedLog {
 
         public long clockError;
         boolean clockHasLeapt;
+
+        /** How much later its answers to reads leave, while all else is prompt. */
+        long servingMillis;
+
+        int readsServed;
+
+        /** To that of shard 0. */
+        long distanceToLeaderMillis;
+
         int ownCalls;
         int hurries;
         /** Unless it is -1, this server has not heard of the present leader. */
@@ -369,7 +378,25 @@ public final class SimulatedLog {
 
         @Override
         public void serve(Topic topic, Handler handler) {
-            handlers.put(topic, handler);
+            handlers.put(topic, topic == Topic.READ_PATHS ? slowed(handler) : handler);
+        }
+
+        private Handler slowed(Handler reads) {
+            return (caller, request) -> reads.handle(caller, request).thenCompose(answer -> {
+                readsServed++;
+                var sent = new CompletableFuture<byte[]>();
+                if (servingMillis == 0) {
+                    sent.complete(answer);
+                } else {
+                    world.after(Duration.ofMillis(servingMillis), () -> sent.complete(answer));
+                }
+                return sent;
+            });
+        }
+
+        @Override
+        public long distanceMillis(int server) {
+            return server == leaders[0] ? distanceToLeaderMillis : 0;
         }
 
         @Override

@@ -191,10 +191,11 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(
-                counted.isEmpty() ? config.members().subList(0, 1) : counted,
-                config.withReplicas(replicas),
-                shards,
-                edges);
+                        counted.isEmpty() ? config.members().subList(0, 1) : counted,
+                        config.withReplicas(replicas),
+                        shards,
+                        edges)
+                .withEveryReplicaServing(liveness.hasDistantMembers());
         long allNameBytes = roomOfNames
                 * config.shards()
                 * footprint.bytesPerVehicle()
