@@ -119,6 +119,11 @@ final class BackupHolders {
                                 .isPresent());
     }
 
+    synchronized boolean areAtTwoDistantSites() {
+        List<Integer> distant = up().stream().filter(liveness::isDistant).toList();
+        return zones.sizes(distant).size() >= 2;
+    }
+
     /** Those among which the parts of a search are shared out. */
     synchronized List<Integer> best() {
         return best(up());

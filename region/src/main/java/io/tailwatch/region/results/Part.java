@@ -84,6 +84,9 @@ final class Part {
     /** The servers that have been sent a copy and have not answered, in the order of sending. */
     final List<Integer> sentTo = new ArrayList<>(0);
 
+    /** At its origin: the distant servers that it first went to, for the gateways near them. */
+    List<Integer> relays = List.of();
+
     Part(Label label, PackedResults results, long backupHolder) {
         this.label = label;
         this.results = results;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
  * @param origins the servers whose parts are wanted, or none for all. In a healthy tick copies would only repeat their origins.
+ * @param relays the servers near the gateway, which it asks for this distant one's parts too. It wants none that they are sent.
  * @param seen by search, the parts that the gateway has had
  * @param fetch names all of a gateway's requests for these ticks
  * @param queries null if the store has just sent parts for them, and so keeps them under that name
@@ -23,6 +24,7 @@ record ResultRequest(
         int ticks,
         long waitMillis,
         Set<Integer> origins,
+        Set<Integer> relays,
         Map<Long, BitSet> seen,
         long fetch,
         @Nullable QueryKeys queries) {
@@ -36,10 +38,16 @@ record ResultRequest(
         ByteWriter out = new ByteWriter(64).unsigned(fromTick).unsigned(ticks).unsigned(waitMillis);
         out.unsigned(origins.size());
         origins.forEach(out::unsigned);
+        out.unsigned(relays.size());
+        relays.forEach(out::unsigned);
         out.unsigned(seen.size());
         seen.forEach((search, parts) -> out.signed(search).block(parts.toByteArray()));
         out.signed(fetch);
         return (queries == null ? out : out.block(queries.encoded())).toArray();
+    }
+
+    private static Set<Integer> serversIn(ByteReader in) {
+        return Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
     }
 
     static ResultRequest decode(byte[] bytes) {
@@ -47,8 +55,8 @@ record ResultRequest(
         long fromTick = in.unsigned();
         int ticks = in.unsignedInt();
         long waitMillis = in.unsigned();
-        Set<Integer> origins =
-                Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
+        Set<Integer> origins = serversIn(in);
+        Set<Integer> relays = serversIn(in);
         Map<Long, BitSet> seen = new HashMap<>();
         for (int left = in.unsignedInt(); left > 0; left--) {
             seen.put(in.signed(), BitSet.valueOf(in.block()));
@@ -58,6 +66,7 @@ record ResultRequest(
                 ticks,
                 waitMillis,
                 origins,
+                relays,
                 seen,
                 in.signed(),
                 in.hasMore() ? new QueryKeys(in.block()) : null);

@@ -200,7 +200,7 @@ public final class ResultStore {
     private boolean answerIfReady(Waiter waiter) {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
-        parts.forEach(copies::hasten);
+        parts.stream().filter(part -> !awaitsItsSender(part, request)).forEach(copies::hasten);
         List<Part> copied = parts.stream().filter(Part::wasCopied).toList();
         boolean isAll = waiter.waited && expectedTick != request.fromTick() && copied.size() == parts.size();
         boolean ready = isAll || (!waiter.waited && !copied.isEmpty());
@@ -231,8 +231,18 @@ public final class ResultStore {
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_BACKUP_HOLDER));
             }
         }
-        parts.removeIf(part -> !request.wants(part.label));
+        parts.removeIf(part -> !request.wants(part.label) || isRelayed(part, request));
         return parts;
+    }
+
+    private boolean isRelayed(Part part, ResultRequest request) {
+        return part.relays.stream().anyMatch(relay -> request.relays().contains(relay) && !liveness.isQuiet(relay));
+    }
+
+    /** A relay's gateways always wait for its parts, so that is no sign of trouble. */
+    private boolean awaitsItsSender(Part part, ResultRequest request) {
+        int origin = part.label.origin();
+        return request.waitMillis() > 0 && liveness.isDistant(origin) && !liveness.isQuiet(origin);
     }
 
     /** The first tick from this one on for which it has anything, or is about to. */
