@@ -342,7 +342,8 @@ final class SimulatedGroup {
             int entries = reign.uncommitted.size();
             long since = world.millis();
             world.after(
-                    world.between(0.3, 4) + 2 * consensus.wires.delayMillis(), () -> commit(proposer, entries, since));
+                    world.between(0.3, 4) + 2 * consensus.wires.delayMillis() + consensus.wires.siteRoundTripMillis,
+                    () -> commit(proposer, entries, since));
         }
     }
 

@@ -40,6 +40,10 @@ record Scenario(
         default boolean allowsTeams() {
             return false;
         }
+
+        default Schedule wallClock() {
+            return Schedule.WALL;
+        }
     }
 
     interface WithTeams extends Script {
@@ -76,6 +80,31 @@ record Scenario(
         public void play(Crew crew, Injector injector) {
             crew.world.run(crew.world.between(6000, 9000));
             new Disasters(crew, injector).play(disaster, lesserFaults);
+        }
+    }
+
+    /** The same over three sites that are so far apart, with a deadline of a tick and a half. */
+    record AtSites(double roundTripMillis, Script script) implements Script {
+        static final Schedule SCHEDULE = new Schedule(false, 1000, 500, 500);
+
+        @Override
+        public void play(Crew crew, Injector injector) {
+            crew.cluster.wires.siteRoundTripMillis = roundTripMillis;
+            script.play(crew, injector);
+        }
+
+        @Override
+        public boolean allowsTeams() {
+            return script.allowsTeams();
+        }
+
+        @Override
+        public Schedule wallClock() {
+            return SCHEDULE;
+        }
+
+        AtSites asOneTeam() {
+            return new AtSites(roundTripMillis, (crew, injector) -> script.play(crew, injector));
         }
     }
 
@@ -143,6 +172,11 @@ record Scenario(
                 new RandomFaults(kinds, random.nextInt(6, 20), random.nextInt(15, 40)));
     }
 
+    Scenario atSites(double roundTripMillis) {
+        return new Scenario(
+                seed, servers, shards, window, manual, vehicles, 3, replicas, new AtSites(roundTripMillis, script));
+    }
+
     /** With two more servers, if it has too few. */
     Scenario withFiveReplicas() {
         return new Scenario(
@@ -151,7 +185,8 @@ record Scenario(
 
     /** A bare {@link Script} allows no teams. */
     Scenario asOneTeam() {
-        Script bare = (crew, injector) -> script.play(crew, injector);
+        Script bare =
+                script instanceof AtSites sites ? sites.asOneTeam() : (crew, injector) -> script.play(crew, injector);
         return new Scenario(seed, servers, shards, window, manual, vehicles, zones, replicas, bare);
     }
 
@@ -164,7 +199,7 @@ record Scenario(
                                 .toList(),
                         shards,
                         window,
-                        manual ? Schedule.MANUAL : Schedule.WALL,
+                        manual ? Schedule.MANUAL : script.wallClock(),
                         "cost")
                 .withReplicas(replicas);
     }

@@ -42,6 +42,15 @@ class SeedsTest {
                 .isEmpty();
     }
 
+    @Test
+    void distantSitesAndALongerDeadlineBreakNoPromise() {
+        assertThat(sweepBothWays(
+                        System.getProperty("seeds", "0-39"),
+                        seed -> Scenario.of(seed).atSites(seed % 3 == 0 ? 30 : 70)))
+                .as("failed seeds")
+                .isEmpty();
+    }
+
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */
     @Test
     void aSeedReplaysIdentically() {

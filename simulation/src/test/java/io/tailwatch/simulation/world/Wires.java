@@ -26,6 +26,9 @@ public final class Wires {
     /** By server, how much longer all that it sends takes. */
     public final Map<Integer, Double> slowLinks = new TreeMap<>();
 
+    /** Between the sites, if there are any. A server's site is its id mod 3. */
+    public double siteRoundTripMillis;
+
     private final World world;
     private final double usualMillis;
     private final List<Cut> cuts = new ArrayList<>();
@@ -76,7 +79,8 @@ public final class Wires {
     /** What meets a cut arrives once that is mended, however late. */
     public void carry(int from, int to, Runnable arrival) {
         if (passes(from, to)) {
-            world.after(delayMillis() + slowLinkMillis(from), arrival);
+            world.after(
+                    delayMillis() + slowLinkMillis(from) + (from % 3 == to % 3 ? 0 : siteRoundTripMillis / 2), arrival);
         } else {
             stalled.add(() -> carry(from, to, arrival));
         }
