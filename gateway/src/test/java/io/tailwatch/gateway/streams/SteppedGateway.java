@@ -8,6 +8,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.ResultCollector;
@@ -41,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Real streams, a real collector and the real stores of three regions, in simulated time. Query q is in region q mod 3. */
 final class SteppedGateway {
@@ -309,10 +311,18 @@ final class SteppedGateway {
         return client;
     }
 
+    Client feedInPieces(String name, long from) {
+        return open(new Subject.Feed(name), Format.BINARY_IN_PIECES, from);
+    }
+
     private Client open(Subject subject, long from) {
+        return open(subject, Format.BINARY, from);
+    }
+
+    private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
-        var _ = streams.open(
-                        new SubscriptionRequest(subject, Format.BINARY, OptionalLong.of(from), 15_000, true), client)
+        client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
+        var _ = streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }
@@ -321,6 +331,8 @@ final class SteppedGateway {
     final class Client implements Sink {
         final List<FeedEvent> events = new ArrayList<>();
         final List<Long> receivedMillis = new ArrayList<>();
+        final List<Integer> frameBytes = new ArrayList<>();
+        private @Nullable FeedPieces pieces;
         boolean reads = true;
         long delayMillis;
         int writes;
@@ -340,8 +352,12 @@ final class SteppedGateway {
                 while (reads && frames.hasRemaining()) {
                     byte[] payload = new byte[frames.getInt()];
                     frames.get(payload);
-                    events.add(FeedCodec.decode(payload));
-                    receivedMillis.add(now());
+                    frameBytes.add(payload.length);
+                    FeedEvent event = pieces == null ? FeedCodec.decode(payload) : pieces.take(payload);
+                    if (event != null) {
+                        events.add(event);
+                        receivedMillis.add(now());
+                    }
                 }
                 if (reads) {
                     write.finished();
