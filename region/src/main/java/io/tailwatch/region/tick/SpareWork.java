@@ -31,7 +31,7 @@ final class SpareWork {
         this.self = self;
         this.liveness = liveness;
         this.clock = clock;
-        timing = new TickTiming(clock.schedule().tickMillis());
+        timing = new TickTiming(clock.schedule().tickMillis(), clock.schedule().searchSlackMillis());
     }
 
     /**
