@@ -104,6 +104,7 @@ class OrderOfWorkTest {
 
         finish(search, workQueue);
 
+        assertThat(workQueue.hasShed()).isTrue();
         assertOnlyTheCrowdLost(search);
     }
 
@@ -115,7 +116,33 @@ class OrderOfWorkTest {
 
         finish(search, ofOther);
 
+        assertThat(ofOther.hasShed()).isTrue();
         assertOnlyTheCrowdLost(search);
+    }
+
+    @Test
+    void theOtherTeamsShareOutlastsTheHigherTiers() {
+        workQueue.endHigherTiers();
+        assertThat(searchAsOneOfTwoTeams().complete()).isTrue();
+    }
+
+    @Test
+    void aRegionThatDropsItHasItsOwnAndIsNotShortOfTime() {
+        workQueue.endSpareTiers();
+
+        TickSearch search = searchAsOneOfTwoTeams();
+
+        assertThat(search.hasShare()).isTrue();
+        assertThat(search.results().size()).isBetween(search.size() * 2 / 5, search.size() * 3 / 5);
+        assertThat(workQueue.hasShed()).isFalse();
+    }
+
+    private TickSearch searchAsOneOfTwoTeams() {
+        cluster.region(0).putFirst(OwnShare.of(0, List.of(List.of(0, 1), List.of(2, 3))));
+        TickSearch search = begin(standing);
+        assertThat(search.hasShare()).isFalse();
+        finish(search, new WorkQueue());
+        return search;
     }
 
     private void finish(TickSearch search, WorkQueue ofOther) {
@@ -128,7 +155,6 @@ class OrderOfWorkTest {
                 search.accept(batch, answer.reply.join());
             }
         }
-        assertThat(ofOther.hasShed()).isTrue();
     }
 
     private void assertOnlyTheCrowdLost(TickSearch search) {

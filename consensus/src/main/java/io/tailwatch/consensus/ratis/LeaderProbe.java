@@ -59,7 +59,7 @@ final class LeaderProbe {
         } else {
             waitedMillis += Math.min(step, LONGEST_STEP_MILLIS);
         }
-        long patience = PATIENCE_MILLIS << Math.clamp(falseAlarms.leaders() - 1, 0, MOST_DOUBLINGS);
+        long patience = (long) PATIENCE_MILLIS << Math.clamp(falseAlarms.leaders() - 1, 0, MOST_DOUBLINGS);
         boolean stalled = waitedMillis >= patience + 2 * liveness.roundTripMillis(leader)
                 || (liveness.isQuiet(leader) && heardAt <= now - patience);
         // One stall is one verdict, however often the other voters are slow to agree.

@@ -39,9 +39,7 @@ final class Departure {
 
     /** @param sick what the server would give up if it stayed */
     Drain review(Drain sick) {
-        if (sick.givesUp(Work.LEADS)
-                || HandoverTime.isGood(
-                        parts.clock().schedule(), parts.liveness().nowMillis())) {
+        if (sick.givesUp(Work.LEADS) || isBetweenTicks()) {
             work.add(Work.LEADS);
         }
         if (!majorityStays()
@@ -50,6 +48,10 @@ final class Departure {
             done.complete(null);
         }
         return sick.isUrgent() ? sick : new Drain(Cause.STOPPING, EnumSet.copyOf(work));
+    }
+
+    private boolean isBetweenTicks() {
+        return HandoverTime.isGood(parts.clock().schedule(), parts.liveness().nowMillis());
     }
 
     /** Otherwise the whole cluster is stopping, or stops with this server, and nobody can take its work. */
@@ -74,6 +76,8 @@ final class Departure {
     /** A team that another covers keeps the region for this server's return. A move that has begun is seen through. */
     private boolean hasANeededRegion(ClusterState state) {
         boolean covered = parts.platform().nanos() - startNanos >= SHORTEST_IF_COVERED.toNanos()
+                // Just before a close, every seal would wait in vain for this gateway's last word.
+                && isBetweenTicks()
                 && !state.withoutRegion().contains(parts.self())
                 && new TeamCover(state, parts.liveness(), parts.clock().closed()).covers(parts.self());
         return !covered && state.usesRegionOf(parts.self(), parts.clock().published());

@@ -2,8 +2,11 @@ package io.tailwatch.server.drain;
 
 import io.tailwatch.runtime.MachineTime;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** Whether this server's host takes far more of its time than the others' hosts do. On busy machines all wakes are late, and only the kernel can tell. */
@@ -18,11 +21,14 @@ final class StolenTime {
 
     private final Liveness liveness;
     private final Supplier<MachineTime> machine;
+    private final Supplier<List<Integer>> teammates;
     private final Deque<MachineTime> readings = new ArrayDeque<>();
     private long readMillis;
     private boolean excessive;
 
-    StolenTime(Liveness liveness, Supplier<MachineTime> machine) {
+    /** @param teammates none while there is one team. On equal hosts the busier servers lose more, and those of a smaller team are busier. */
+    StolenTime(Liveness liveness, Supplier<MachineTime> machine, Supplier<List<Integer>> teammates) {
+        this.teammates = teammates;
         this.liveness = liveness;
         this.machine = machine;
     }
@@ -41,19 +47,23 @@ final class StolenTime {
         MachineTime last = readings.getLast();
         int tenths = Math.clamp(10 * (last.stolen() - first.stolen()) / Math.max(1, last.all() - first.all()), 0, 10);
         liveness.gossip(SUBJECT, new byte[] {(byte) tenths});
-        excessive = tenths >= LEAST_TENTHS && tenths >= MORE_BY * (medianTenths() + 1);
+        int usual = Math.max(
+                medianTenths(liveness.members().stream().map(Member::id).toList())
+                        .orElse(10),
+                medianTenths(teammates.get()).orElse(0));
+        excessive = tenths >= LEAST_TENTHS && tenths >= MORE_BY * (usual + 1);
     }
 
     boolean isExcessive() {
         return excessive;
     }
 
-    private int medianTenths() {
-        int[] all = liveness.members().stream()
-                .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
+    private OptionalInt medianTenths(List<Integer> servers) {
+        int[] all = servers.stream()
+                .flatMap(server -> liveness.announced(server, SUBJECT).stream())
                 .mapToInt(told -> told[0])
                 .sorted()
                 .toArray();
-        return all.length == 0 ? 10 : all[all.length / 2];
+        return all.length == 0 ? OptionalInt.empty() : OptionalInt.of(all[all.length / 2]);
     }
 }

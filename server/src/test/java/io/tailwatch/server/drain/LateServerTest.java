@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.Membership;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.MachineTime;
 import io.tailwatch.runtime.Platform;
@@ -44,6 +46,8 @@ class LateServerTest {
     private IntUnaryOperator loadedAt = _ -> 200;
     private int searchMillis = 200;
     private int leadsLate = -1;
+    private List<MapPlan> plans = List.of();
+    private int catchesUp = -1;
 
     @Test
     void aServerThatLosesHalfOfItsTimeToItsHostGivesUpAllButItsReplicas() {
@@ -71,6 +75,21 @@ class LateServerTest {
     void nothingMovesWhenAllHostsTakeAsMuch() {
         stolenPercent = server -> 30 + 3 * server;
         assertThat(givenUp()).isEmpty();
+    }
+
+    @Test
+    void norFromASmallTeamWhoseServersAllLoseMoreForBeingBusier() {
+        plans = List.of(
+                new MapPlan(0, RegionMap.even(1, IntStream.range(0, 7).toArray())),
+                new MapPlan(0, RegionMap.even(2, new int[] {7, 8, 9}), 1));
+        stolenPercent = server -> server == 4 ? 60 : server >= 7 ? 45 : 15;
+        assertThat(givenUp()).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+    }
+
+    @Test
+    void aServerThatIsCatchingUpLeadsNothing() {
+        catchesUp = 4;
+        assertThat(givenUp()).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
     }
 
     @Test
@@ -107,7 +126,7 @@ class LateServerTest {
                 -1,
                 0,
                 -1,
-                List.of(),
+                plans,
                 null,
                 new Membership(0, view.members(), Set.of(), Set.of()),
                 Generations.FIRST,
@@ -123,7 +142,7 @@ class LateServerTest {
                         () -> false,
                         () -> false,
                         () -> false,
-                        () -> false,
+                        () -> server == catchesUp,
                         () -> CompletableFuture.completedFuture(null)))
                 .start();
         world.after(
