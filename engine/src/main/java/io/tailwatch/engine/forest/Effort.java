@@ -13,6 +13,7 @@ final class Effort {
     static final int MEASURED_TICK = 17;
     static final int BOUNDED_TICK = 11;
     static final int LOWER_BOUND = 70;
+    static final int SKETCH = 18;
     static final int TERM = 90;
     static final int CENTRE = 250;
     static final int LABEL = 700;

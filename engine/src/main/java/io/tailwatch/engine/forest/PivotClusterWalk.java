@@ -2,8 +2,10 @@ package io.tailwatch.engine.forest;
 
 import static io.tailwatch.engine.forest.BoxTree.FAN_OUT;
 
+import io.tailwatch.engine.prediction.AnchoredBounds;
 import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.engine.store.Ranking;
+import io.tailwatch.engine.store.Rider;
 import io.tailwatch.roads.distance.Field;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -14,6 +16,7 @@ final class PivotClusterWalk {
 
     private final Field field;
     private final RiderParts rider;
+    private final AnchoredBounds sketches;
     private final Ranking ranking;
     private final Scores scores;
     private final Leads leads;
@@ -31,12 +34,21 @@ final class PivotClusterWalk {
     private final long[] reaches = new long[Field.BATCH];
     private final long[] parked = new long[Field.BATCH];
 
+    private final long[] anchors = new long[Field.BATCH];
+
+    /** For the members in the sketches' batch, by their slacks. */
+    private final long[] memberBounds = new long[AnchoredBounds.Batch.ROOM];
+
+    /** The rider's, until the sketches have needed them. */
+    private long[] points = Rider.NO_POINTS;
+
     private int nodesOnTrust;
     private boolean warm;
 
-    PivotClusterWalk(Field field, RiderParts rider, Ranking ranking, Scores scores, Leads leads, Effort effort) {
+    PivotClusterWalk(Field field, RiderParts rider, AnchoredBounds sketches, Ranking ranking, Scores scores, Leads leads, Effort effort) {
         this.field = field;
         this.rider = rider;
+        this.sketches = sketches;
         this.ranking = ranking;
         this.scores = scores;
         this.leads = leads;
@@ -48,7 +60,8 @@ final class PivotClusterWalk {
      *
      * @param barIsClose whether the bar will not fall far. Then every entry's turn would come anyway, so none becomes a lead.
      */
-    void start(PivotClusters pivotClusters, boolean barIsClose) {
+    void start(PivotClusters pivotClusters, long[] riderPoints, boolean barIsClose) {
+        points = riderPoints;
         warm = barIsClose;
         nodesOnTrust = NODES_ON_TRUST;
         if (pivotClusters.tree.height() > 0) {
@@ -89,13 +102,18 @@ final class PivotClusterWalk {
                 words += pivotClusters.touch(Leads.level(batch[opened[n]]), Leads.entry(batch[opened[n]]));
             }
             prefetch.keep(words);
+            int clusters = 0;
             for (int n = 0; n < open; n++) {
                 int i = opened[n];
                 if (Leads.level(batch[i]) == 0) {
-                    openPivotCluster(pivotClusters, i);
+                    anchors[clusters] = centres[i];
+                    opened[clusters++] = i;
                 } else {
                     openNode(pivotClusters, Leads.level(batch[i]), Leads.entry(batch[i]), parked[i]);
                 }
+            }
+            if (clusters > 0) {
+                openPivotClusters(pivotClusters, clusters);
             }
         }
         waiting.clear();
@@ -141,19 +159,54 @@ final class PivotClusterWalk {
         }
     }
 
-    /** Takes the pivot cluster's place in the batch. */
-    private void openPivotCluster(PivotClusters pivotClusters, int i) {
+    /** For the first so many that are {@link #opened}. */
+    private void openPivotClusters(PivotClusters pivotClusters, int count) {
+        if (points.length > 0) {
+            sketches.centreOn(points);
+            points = Rider.NO_POINTS;
+        }
+        sketches.anchorAt(anchors, count);
         Slacks members = pivotClusters.members;
-        // A member that is gone has a negative slack.
-        long least = Math.max(0, parked[i] - ranking.bar());
-        for (int member = pivotClusters.firstMember(batch[i]), end = pivotClusters.firstMember(batch[i] + 1);
-                member < end;
-                member++) {
-            if (members.of(member) >= least) {
-                long lowerBound = Math.max(parked[i] - members.of(member), scores.need(members.slot(member)));
-                if (lowerBound <= ranking.bar()) {
-                    leads.add(lowerBound, Leads.PATH | members.slot(member));
+        AnchoredBounds.Batch listed = sketches.batch;
+        int size = 0;
+        for (int n = 0; n < count; n++) {
+            int i = opened[n];
+            // A member that is gone has a negative slack.
+            long least = Math.max(0, parked[i] - ranking.bar());
+            for (int member = pivotClusters.firstMember(batch[i]), end = pivotClusters.firstMember(batch[i] + 1);
+                    member < end;
+                    member++) {
+                int slack = members.of(member);
+                listed.set(size, members.slot(member), n, slack);
+                memberBounds[size] = parked[i] - slack;
+                size += (int) ((least - slack - 1) >>> 63);
+                if (size == AnchoredBounds.Batch.ROOM) {
+                    addLeads(size);
+                    size = 0;
                 }
+            }
+        }
+        addLeads(size);
+    }
+
+    /** A slack allows for a member having driven straight at the rider. Its sketch tells where it went. */
+    private void addLeads(int count) {
+        AnchoredBounds.Batch listed = sketches.batch;
+        listed.size = count;
+        sketches.bound();
+        effort.spend((long) count * Effort.SKETCH);
+        long near = scores.near();
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            long lowerBound = listed.lowerBounds[i];
+            listed.slots[left] = listed.slots[i];
+            memberBounds[left] = Math.max(memberBounds[i], lowerBound);
+            left += (int) ((lowerBound - near - 1) >>> 63);
+        }
+        for (int i = 0; i < left; i++) {
+            long lowerBound = Math.max(memberBounds[i], scores.need(listed.slots[i]));
+            if (lowerBound <= ranking.bar()) {
+                leads.add(lowerBound, Leads.PATH | listed.slots[i]);
             }
         }
     }

@@ -14,4 +14,13 @@ interface SketchGaps {
      * @param lanes laid out as a sketch: all ones in the first place of each lane, in the second of those some, and otherwise 0
      */
     void sum(Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] addresses, int from, int to, long[] gaps);
+
+    /** No lane counts for more, so that all fit an int twice over. */
+    int WIDEST = 1 << 26;
+
+    /**
+     * Sets each path's lower bound to the sum of each lane's widest gap from the rider, taking every sum to be the one nearest its
+     * anchor's. It is 0 unless all of those are off by less than the number in the path's place of the slacks.
+     */
+    void sumUnwrapped(AnchoredBounds.Lanes rider, Sketches sketches, AnchoredBounds.Batch batch);
 }
