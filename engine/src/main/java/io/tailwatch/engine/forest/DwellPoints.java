@@ -21,6 +21,8 @@ import java.util.Arrays;
 final class DwellPoints {
     static final int MOST = 12;
 
+    private static final int FLICKER_SPELLS = Integer.getInteger("spells", 10);
+
     // A step that no vehicle makes: a kilometre, and a share of what it covers in a window.
     private static final int JUMP_DM = 10_000;
     private static final int SWAY_DM = 80;
@@ -53,6 +55,7 @@ final class DwellPoints {
     private final int[] spellStarts;
     private final int[] spellDwellPoints;
 
+    private int spellCount;
     private boolean once;
 
     DwellPoints(Landmarks landmarks, int window) {
@@ -92,6 +95,7 @@ final class DwellPoints {
             point = DwellGaps.BEST.firstBeyond(values, point + 1, window, firstPoints[spellDwellPoints[spells]], jump);
         }
         spellStarts[spells] = window;
+        spellCount = spells;
         once = spells == 2 && count == 2;
         for (int spell = 0; spell < spells; spell++) {
             addSpell(spellDwellPoints[spell], spellStarts[spell], spellStarts[spell + 1], tick);
@@ -161,6 +165,11 @@ final class DwellPoints {
             firstPoints[count++] = point;
         }
         return chosen;
+    }
+
+    /** Whether it jumps in most blocks of a sketch, whose means then lie between its places and bound little. */
+    boolean flickers() {
+        return spellCount > FLICKER_SPELLS;
     }
 
     boolean jumpsOnce() {

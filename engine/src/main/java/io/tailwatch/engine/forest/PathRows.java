@@ -158,6 +158,11 @@ final class PathRows {
         return get(row, 0, SIZES) >= window - window / 20;
     }
 
+    boolean hasOneDwellPoint(int row) {
+        int sizes = cells[pair(row, 0) + SIZES * FAN_OUT];
+        return (char) sizes == window || sizes >>> Character.SIZE == window;
+    }
+
     /**
      * Whether it has two dwell points, of which the first has the oldest ticks. Any other row would leave their boxes no ticks in
      * common.

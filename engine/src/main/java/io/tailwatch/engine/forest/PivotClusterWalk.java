@@ -42,6 +42,7 @@ final class PivotClusterWalk {
     /** The rider's, until the sketches have needed them. */
     private long[] points = Rider.NO_POINTS;
 
+    private boolean sketched;
     private int nodesOnTrust;
     private boolean warm;
 
@@ -60,8 +61,9 @@ final class PivotClusterWalk {
      *
      * @param barIsClose whether the bar will not fall far. Then every entry's turn would come anyway, so none becomes a lead.
      */
-    void start(PivotClusters pivotClusters, long[] riderPoints, boolean barIsClose) {
-        points = riderPoints;
+    void start(PivotClusters pivotClusters, DwellPoints path, boolean barIsClose) {
+        points = path.readings.points;
+        sketched = !path.flickers();
         warm = barIsClose;
         nodesOnTrust = NODES_ON_TRUST;
         if (pivotClusters.tree.height() > 0) {
@@ -161,11 +163,11 @@ final class PivotClusterWalk {
 
     /** For the first so many that are {@link #opened}. */
     private void openPivotClusters(PivotClusters pivotClusters, int count) {
-        if (points.length > 0) {
+        if (sketched && points.length > 0) {
             sketches.centreOn(points);
             points = Rider.NO_POINTS;
         }
-        sketches.anchorAt(anchors, count);
+        sketches.anchorAt(anchors, sketched ? count : 0);
         Slacks members = pivotClusters.members;
         AnchoredBounds.Batch listed = sketches.batch;
         int size = 0;
@@ -189,20 +191,25 @@ final class PivotClusterWalk {
         addLeads(size);
     }
 
-    /** A slack allows for a member having driven straight at the rider. Its sketch tells where it went. */
-    private void addLeads(int count) {
+    /** A slack allows for a member having driven straight at the rider. Its sketch tells where it went. Returns how many are left. */
+    private int ruleOut(int count) {
         AnchoredBounds.Batch listed = sketches.batch;
         listed.size = count;
         sketches.bound();
         effort.spend((long) count * Effort.SKETCH);
-        long near = scores.near();
         int left = 0;
         for (int i = 0; i < count; i++) {
             long lowerBound = listed.lowerBounds[i];
             listed.slots[left] = listed.slots[i];
             memberBounds[left] = Math.max(memberBounds[i], lowerBound);
-            left += (int) ((lowerBound - near - 1) >>> 63);
+            left += (int) ((lowerBound - ranking.bar() - 1) >>> 63);
         }
+        return left;
+    }
+
+    private void addLeads(int count) {
+        AnchoredBounds.Batch listed = sketches.batch;
+        int left = sketched ? ruleOut(count) : count;
         for (int i = 0; i < left; i++) {
             long lowerBound = Math.max(memberBounds[i], scores.need(listed.slots[i]));
             if (lowerBound <= ranking.bar()) {

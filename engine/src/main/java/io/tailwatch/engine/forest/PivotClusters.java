@@ -5,10 +5,12 @@ import io.tailwatch.engine.store.Pool;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The paths that stay near one point, in pivot clusters that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
@@ -19,6 +21,9 @@ import java.util.Arrays;
 final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
     private static final int SQUARE_BITS = 11;
+
+    /** A pivot cluster has a spare entry, and one more for so many members. */
+    private static final int MEMBERS_PER_SPARE = 16;
 
     private static final int SLOTS_PER_TASK = 8192;
     private static final int PIVOT_CLUSTERS_PER_TASK = 256;
@@ -40,6 +45,10 @@ final class PivotClusters {
     private final Pool<Slacks.Meter> meters;
     private Level[] levels = {};
     private int[] firstMembers = {0};
+
+    // The squares that have a pivot cluster, in order, and their pivot clusters.
+    private long[] squares = {};
+    private int[] clusterOfSquare = {};
 
     /** The middle of the ticks for which the build is to serve. */
     private long middleTick;
@@ -93,12 +102,15 @@ final class PivotClusters {
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
-        members.reserve(slots.length, (int) (lastTick - paths.tick()));
+        clusterOfSquare = new int[count];
+        members.reserve(slots.length + slots.length / MEMBERS_PER_SPARE + count, (int) (lastTick - paths.tick()));
         for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
             int square = tree.item(pivotCluster);
             levels[0].centres[pivotCluster] = centres[square];
-            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + starts[square + 1] - starts[square];
-            members.enter(firstMembers[pivotCluster], slots, starts[square], starts[square + 1], centres[square]);
+            clusterOfSquare[square] = pivotCluster;
+            int size = starts[square + 1] - starts[square];
+            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
+            members.enter(firstMembers[pivotCluster], firstMembers[pivotCluster + 1], slots, starts[square], size, centres[square]);
         }
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
@@ -120,7 +132,14 @@ final class PivotClusters {
             long off = Math.abs(Plane.x(places[i]) - x) + Math.abs(Plane.y(places[i]) - y);
             least = Math.min(least, SlotKeys.of(off + roads.chains().depth(points[i]), i));
         }
-        return points[SlotKeys.slot(least)];
+        return junctionBy(points[SlotKeys.slot(least)]);
+    }
+
+    /** The nearer end of the point's edge, if that is a junction close by. Its distances take one label, and a point's two. */
+    private long junctionBy(long point) {
+        int length = roads.graph().lengthDm(Point.edge(point));
+        long end = Point.of(Point.edge(point), 2L * Point.offset(point) <= length ? 0 : length);
+        return Math.abs(end - point) <= 1 << (SQUARE_BITS - 1) && roads.chains().depth(end) == 0 ? end : point;
     }
 
     /** The index in the loaded window that is nearest to the middle tick. */
@@ -137,8 +156,7 @@ final class PivotClusters {
             Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
             roads.plane().locate(points, points.length, places);
             for (int i = 0; i < places.length; i++) {
-                keys[from + i] =
-                        (long) (Plane.x(places[i]) >> SQUARE_BITS) << Integer.SIZE | Plane.y(places[i]) >> SQUARE_BITS;
+                keys[from + i] = squareOf(places[i]);
             }
         });
         RadixSort.sort(keys, slots);
@@ -148,7 +166,71 @@ final class PivotClusters {
                 starts.add(i);
             }
         }
+        squares = new long[starts.size() - 1];
+        Arrays.setAll(squares, square -> keys[starts.getInt(square)]);
         return starts.toIntArray();
+    }
+
+    private static long squareOf(long place) {
+        return (long) (Plane.x(place) >> SQUARE_BITS) << Integer.SIZE | Plane.y(place) >> SQUARE_BITS;
+    }
+
+    /**
+     * Gives loose paths free entries in the pivot clusters that a build would have put them in. Returns those that now are members, and sets
+     * a bit for each that was measured in vain. Only once all pivot clusters have been measured.
+     */
+    IntArrayList adopt(int[] slots, BitSet refused, Workers workers) {
+        int middle = middle();
+        long[] wanted = new long[slots.length];
+        workers.inBatches(slots.length, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
+            long[] points = new long[to - from];
+            long[] places = new long[to - from];
+            paths.points(Arrays.copyOfRange(slots, from, to), to - from, middle, points);
+            roads.plane().locate(points, points.length, places);
+            for (int i = from; i < to; i++) {
+                int square = Arrays.binarySearch(squares, squareOf(places[i - from]));
+                wanted[i] = square < 0 ? -1 : (long) clusterOfSquare[square] << Integer.SIZE | slots[i];
+            }
+        });
+        Arrays.sort(wanted);
+        IntArrayList entries = new IntArrayList();
+        IntArrayList pivotClusters = new IntArrayList();
+        int entry = 0;
+        for (long key : wanted) {
+            int pivotCluster = (int) (key >> Integer.SIZE);
+            if (pivotCluster < 0) {
+                continue;
+            }
+            entry = Math.max(entry, firstMembers[pivotCluster]);
+            while (entry < firstMembers[pivotCluster + 1] && members.of(entry) != Slacks.GONE) {
+                entry++;
+            }
+            if (entry < firstMembers[pivotCluster + 1]) {
+                members.put(entry, (int) key);
+                entries.add(entry++);
+                pivotClusters.add(pivotCluster);
+            }
+        }
+        workers.inBatches(
+                entries.size(),
+                PIVOT_CLUSTERS_PER_TASK,
+                (from, to) -> meters.lend(
+                        meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
+        IntArrayList adopted = new IntArrayList();
+        for (int i = 0; i < entries.size(); i++) {
+            int slack = members.of(entries.getInt(i));
+            int pivotCluster = pivotClusters.getInt(i);
+            if (slack == Slacks.GONE) {
+                refused.set(members.slot(entries.getInt(i)));
+            } else {
+                adopted.add(members.slot(entries.getInt(i)));
+                levels[0].reaches[pivotCluster] = levels[0].slacks[pivotCluster] = Math.max(levels[0].slacks[pivotCluster], slack);
+            }
+        }
+        for (int level = 1; level < levels.length; level++) {
+            enclose(levels[level - 1], levels[level]);
+        }
+        return adopted;
     }
 
     /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */

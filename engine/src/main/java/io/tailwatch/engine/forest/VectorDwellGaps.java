@@ -30,6 +30,14 @@ final class VectorDwellGaps implements DwellGaps {
     private static final int[] BITS =
             IntStream.range(0, FAN_OUT).map(child -> 1 << child).toArray();
 
+    private static final int EIGHT = 8;
+    private static final VectorMask<Integer> SECOND_FOURS = VectorMask.fromLong(INTS, 0xF0F0);
+    private static final VectorMask<Integer> SECOND_TWOS = VectorMask.fromLong(INTS, 0xCCCC);
+    private static final VectorMask<Integer> FIRST_EIGHT = VectorMask.fromLong(INTS, 0xFF);
+
+    /** Where folding leaves each of eight points. */
+    private static final int[] FOLDED = {0, 8, 4, 12, 2, 10, 6, 14, 0, 0, 0, 0, 0, 0, 0, 0};
+
     /** For vectors that hold at most one point. */
     private static int widest(int[] readings, int point, int[] others, int other) {
         int widest = 0;
@@ -43,6 +51,14 @@ final class VectorDwellGaps implements DwellGaps {
 
     @Override
     public long gaps(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
+        if (TWO_POINTS && end - first >= EIGHT && others.length > LANDMARKS) {
+            gapsByEights(readings, first, end, others, other, step, gaps);
+            long sum = 0;
+            for (int point = first; point < end; point++) {
+                sum += gaps[point];
+            }
+            return sum;
+        }
         if (TWO_POINTS) {
             int last = others.length > LANDMARKS ? end - (end - first) % 2 : first;
             return (last == first ? 0 : gapsByTwos(readings, first, last, others, other, step, gaps))
@@ -54,6 +70,40 @@ final class VectorDwellGaps implements DwellGaps {
             sum += gaps[point];
         }
         return sum;
+    }
+
+    /** Four vectors are folded into one. The last round overlaps the one before. */
+    private static void gapsByEights(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
+        int start = Math.min(other * LANDMARKS, others.length - INTS.length());
+        int stride = step * INTS.length();
+        IntVector lanes = EXACT.cast(IntVector.fromArray(INTS, LANES, 0));
+        IntVector wanted = EXACT.cast(lanes.and((step + 1) * LANDMARKS - 1));
+        wanted = EXACT.cast(wanted.add(other * LANDMARKS - start));
+        IntVector fourOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 4));
+        IntVector twoOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 2));
+        IntVector oneOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 1));
+        IntVector order = EXACT.cast(IntVector.fromArray(INTS, FOLDED, 0));
+        for (int next = first; next < end; next += EIGHT) {
+            int point = Math.min(next, end - EIGHT);
+            int at = start + step * (point - first) * LANDMARKS;
+            IntVector a = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at + 0 * stride))));
+            a = EXACT.cast(a.sub(EXACT.cast(IntVector.fromArray(INTS, readings, (point + 0) * LANDMARKS))));
+            a = EXACT.cast(a.abs());
+            IntVector b = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at + 1 * stride))));
+            b = EXACT.cast(b.sub(EXACT.cast(IntVector.fromArray(INTS, readings, (point + 2) * LANDMARKS))));
+            b = EXACT.cast(b.abs());
+            IntVector c = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at + 2 * stride))));
+            c = EXACT.cast(c.sub(EXACT.cast(IntVector.fromArray(INTS, readings, (point + 4) * LANDMARKS))));
+            c = EXACT.cast(c.abs());
+            IntVector d = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at + 3 * stride))));
+            d = EXACT.cast(d.sub(EXACT.cast(IntVector.fromArray(INTS, readings, (point + 6) * LANDMARKS))));
+            d = EXACT.cast(d.abs());
+            a = EXACT.cast(EXACT.cast(a.blend(b, SECOND_FOURS)).max(EXACT.cast(fourOff.selectFrom(EXACT.cast(b.blend(a, SECOND_FOURS))))));
+            c = EXACT.cast(EXACT.cast(c.blend(d, SECOND_FOURS)).max(EXACT.cast(fourOff.selectFrom(EXACT.cast(d.blend(c, SECOND_FOURS))))));
+            a = EXACT.cast(EXACT.cast(a.blend(c, SECOND_TWOS)).max(EXACT.cast(twoOff.selectFrom(EXACT.cast(c.blend(a, SECOND_TWOS))))));
+            a = EXACT.cast(a.max(EXACT.cast(oneOff.selectFrom(a))));
+            EXACT.cast(order.selectFrom(a)).intoArray(gaps, point, FIRST_EIGHT);
+        }
     }
 
     private static long gapsByTwos(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {

@@ -1,7 +1,9 @@
 package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
@@ -22,6 +24,9 @@ final class PackedPaths {
     /** An edge is crowded with so many in a tick, on average. With four, downtown's ordinary traffic was taken for a hotspot. */
     private static final int PATHS_AN_EDGE = 24;
 
+    /** A sample is this many times the square root of its list. */
+    private static final int SAMPLED = 3;
+
     interface Members {
         boolean surround(long point, int indexInWindow);
     }
@@ -37,6 +42,24 @@ final class PackedPaths {
     PackedPaths(PathStore paths, int[] slots) {
         this.paths = paths;
         this.slots = slots;
+    }
+
+    /**
+     * Whether about half of some {@link SlotKeys} may be on crowded edges, going by a sample. Nearly every long list that a search reads
+     * is ordinary traffic, and a pick would fetch five points of each path to find that out.
+     */
+    static boolean mayFound(PathStore paths, long[] keys, int count) {
+        double share = SAMPLED / Math.sqrt(count);
+        Int2IntOpenHashMap visits = new Int2IntOpenHashMap();
+        int meetings = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = SlotKeys.slot(keys[i]);
+            if (HashCommon.murmurHash3(slot + (int) paths.tick()) >>> 1 < share * Integer.MAX_VALUE) {
+                meetings += visits.addTo(Point.edge(paths.point(slot, paths.window() / 2)), 1);
+            }
+        }
+        // Half of the paths, each with that many others, would meet this often twice over.
+        return meetings >= SAMPLED * SAMPLED * PATHS_AN_EDGE / 8;
     }
 
     /** Those that keep to crowded edges, if they are half of all and enough. Else those that keep among the members. */
