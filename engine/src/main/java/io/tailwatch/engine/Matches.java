@@ -36,7 +36,12 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
 
     /** Those that score at most the limit. */
     public Matches within(long limitDm) {
-        int count = size();
+        return first(size(), limitDm);
+    }
+
+    /** At most so many of those. */
+    public Matches first(int most, long limitDm) {
+        int count = Math.min(most, size());
         while (count > 0 && scoresDm[count - 1] > limitDm) {
             count--;
         }

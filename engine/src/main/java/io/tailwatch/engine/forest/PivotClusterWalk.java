@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /** Goes down the {@link PivotClusters} for one search, and gives it the paths that no lower bound rules out. One thread at a time. */
 final class PivotClusterWalk {
     /** Opening a node is cheaper than measuring its centre, unless the readings turn out to rule out little. */
-    private static final int NODES_ON_TRUST = 12;
+    private static final int NODES_ON_TRUST = Integer.getInteger("trust", 12);
 
     private final Field field;
     private final RiderParts rider;
@@ -36,7 +36,8 @@ final class PivotClusterWalk {
 
     private final long[] anchors = new long[Field.BATCH];
 
-    /** For the members in the sketches' batch, by their slacks. */
+    // The members that their slacks let through, each under its anchor's number, and their lower bounds.
+    private final long[] passed = new long[AnchoredBounds.Batch.ROOM];
     private final long[] memberBounds = new long[AnchoredBounds.Batch.ROOM];
 
     /** The rider's, until the sketches have needed them. */
@@ -169,26 +170,21 @@ final class PivotClusterWalk {
         }
         sketches.anchorAt(anchors, sketched ? count : 0);
         Slacks members = pivotClusters.members;
-        AnchoredBounds.Batch listed = sketches.batch;
         int size = 0;
         for (int n = 0; n < count; n++) {
-            int i = opened[n];
             // A member that is gone has a negative slack.
-            long least = Math.max(0, parked[i] - ranking.bar());
-            for (int member = pivotClusters.firstMember(batch[i]), end = pivotClusters.firstMember(batch[i] + 1);
-                    member < end;
-                    member++) {
-                int slack = members.of(member);
-                listed.set(size, members.slot(member), n, slack);
-                memberBounds[size] = parked[i] - slack;
-                size += (int) ((least - slack - 1) >>> 63);
-                if (size == AnchoredBounds.Batch.ROOM) {
-                    addLeads(size);
+            long least = Math.max(0, parked[opened[n]] - ranking.bar());
+            int end = pivotClusters.firstMember(batch[opened[n]] + 1);
+            for (int from = pivotClusters.firstMember(batch[opened[n]]), to; from < end; from = to) {
+                to = Math.min(end, from + passed.length - size);
+                size = members.listFrom(least, from, to, (long) n << Integer.SIZE, passed, size);
+                if (size > passed.length / 2) {
+                    addLeads(members, size);
                     size = 0;
                 }
             }
         }
-        addLeads(size);
+        addLeads(members, size);
     }
 
     /** A slack allows for a member having driven straight at the rider. Its sketch tells where it went. Returns how many are left. */
@@ -207,8 +203,14 @@ final class PivotClusterWalk {
         return left;
     }
 
-    private void addLeads(int count) {
+    private void addLeads(Slacks members, int count) {
         AnchoredBounds.Batch listed = sketches.batch;
+        for (int i = 0; i < count; i++) {
+            int n = (int) (passed[i] >> Integer.SIZE);
+            int slack = members.of((int) passed[i]);
+            listed.set(i, members.slot((int) passed[i]), n, slack);
+            memberBounds[i] = parked[opened[n]] - slack;
+        }
         int left = sketched ? ruleOut(count) : count;
         for (int i = 0; i < left; i++) {
             long lowerBound = Math.max(memberBounds[i], scores.need(listed.slots[i]));

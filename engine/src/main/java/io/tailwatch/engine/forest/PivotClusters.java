@@ -20,7 +20,7 @@ import java.util.BitSet;
  */
 final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
-    private static final int SQUARE_BITS = 11;
+    private static final int SQUARE_BITS = Integer.getInteger("square", 11);
 
     /** A pivot cluster has a spare entry, and one more for so many members. */
     private static final int MEMBERS_PER_SPARE = 16;

@@ -15,7 +15,7 @@ import java.util.Arrays;
 public final class AnchoredBounds {
     /** Some paths, each with its anchor and at least the sum of its distances to that. */
     public static final class Batch {
-        public static final int ROOM = 128;
+        public static final int ROOM = 256;
 
         public final int[] slots = new int[ROOM];
         public final long[] lowerBounds = new long[ROOM];

@@ -57,6 +57,8 @@ public final class Predictor {
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
+    private int neighbourK = 1;
+
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> jumps, Allowance allowance) {
         this.indexes = indexes;
@@ -203,6 +205,7 @@ public final class Predictor {
 
     private void conclude(Forecast forecast, long limit) {
         neighbourScore = Math.min(limit, forecast.tracked.bar());
+        neighbourK = forecast.question.k;
         forecast.succeed(neighbourScore);
         forecaster.narrow(forecast);
         forecaster.shed(forecast);
@@ -215,7 +218,7 @@ public final class Predictor {
 
     private long firstGuess(Forecast forecast) {
         return forecast.expected == Forecast.UNKNOWN
-                ? Math.clamp(neighbourScore, stepDm, MAX_COLD_STEPS * stepDm)
+                ? Math.clamp(forecast.scaled(neighbourScore, neighbourK, forecast.question.k), stepDm, MAX_COLD_STEPS * stepDm)
                 : forecast.above(forecast.expected, RISE);
     }
 }

@@ -30,7 +30,7 @@ final class TrackedCandidates {
     private static final int TILE = 8;
 
     private final int window;
-    private final int k;
+    private int k;
     private long[] entries = LongArrays.EMPTY_ARRAY;
     private char[] rings = CharArrays.EMPTY_ARRAY;
     private int room;
@@ -42,6 +42,11 @@ final class TrackedCandidates {
     TrackedCandidates(int window, int k) {
         this.window = window;
         this.k = k;
+    }
+
+    void setK(int newK) {
+        k = newK;
+        rank(0);
     }
 
     int size() {

@@ -7,17 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** One {@link Tracker} for each distinct question of the open watches. Thread-safe. */
+/** One {@link Tracker} for each list of vehicles that an open watch leaves out, which starts with its rider. Thread-safe. */
 final class Trackers {
-    record Key(int k, LongArrayList leftOut) {}
 
-    private final Map<Key, Tracker> byKey = new HashMap<>();
+    private final Map<LongArrayList, Tracker> byLeftOut = new HashMap<>();
 
     /** Going through the map would wait for one cache miss after another. */
     private final List<Tracker> all = new ArrayList<>();
 
-    synchronized Tracker open(Key key, Supplier<Tracker> maker) {
-        Tracker tracker = byKey.computeIfAbsent(key, _ -> maker.get());
+    synchronized Tracker open(LongArrayList leftOut, Supplier<Tracker> maker) {
+        Tracker tracker = byLeftOut.computeIfAbsent(leftOut, _ -> maker.get());
         if (tracker.watches++ == 0) {
             tracker.place = all.size();
             all.add(tracker);
@@ -25,9 +24,9 @@ final class Trackers {
         return tracker;
     }
 
-    synchronized void close(Key key, Tracker tracker) {
+    synchronized void close(LongArrayList leftOut, Tracker tracker) {
         if (--tracker.watches == 0) {
-            byKey.remove(key);
+            byLeftOut.remove(leftOut);
             all.getLast().place = tracker.place;
             all.set(tracker.place, all.getLast());
             all.removeLast();

@@ -2,7 +2,9 @@ package io.tailwatch.engine.store;
 
 /** What a watch asks: the k best matches for a rider, leaving out some vehicles. */
 public final class Question {
-    public final int k;
+    /** Only a forecast changes it. */
+    public int k;
+
     public final Rider rider;
     private final long[] leftOut;
 

@@ -3,8 +3,12 @@ package io.tailwatch.engine.forest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.engine.Seats;
+import io.tailwatch.engine.prediction.AnchoredBounds;
+import io.tailwatch.engine.prediction.Horizon;
+import io.tailwatch.engine.prediction.Indexes;
 import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.CrowdBounds;
+import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.Rider;
@@ -40,8 +44,9 @@ class ScoreCacheTest {
         Seats entries = new Seats(traffic.riders());
         int[] slots = IntStream.range(0, VEHICLES).toArray();
         PathStore paths = new PathStore(WINDOW);
+        Indexes indexes = new Indexes(roads, Horizon.of(WINDOW), paths, new MemoryBudget(0));
         Forest forest = new Forest(roads, paths);
-        ForestSearch search = new ForestSearch(forest, new Allowance(new ScratchRoom(Long.MAX_VALUE)));
+        ForestSearch search = new ForestSearch(forest, new AnchoredBounds(indexes), new Allowance(new ScratchRoom(Long.MAX_VALUE)));
         List<ForestCursor> cursors = new ArrayList<>();
         Distances distances = roads.newDistances();
         int checked = 0;
@@ -58,7 +63,7 @@ class ScoreCacheTest {
                 paths.add(new VehiclePath(slot, parked, 0));
             }
             paths.append(slots, points, tick == 0 ? 0 : VEHICLES);
-            paths.endLoad();
+            indexes.update(paths.endLoad(), Workers.INLINE);
             forest.loaded();
             if (tick < WINDOW) {
                 continue;

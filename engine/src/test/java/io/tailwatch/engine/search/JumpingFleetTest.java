@@ -262,15 +262,15 @@ class JumpingFleetTest {
         Tracker tracker = new Tracker(paths, indexes, budget, 3, new long[] {0});
         tracker.watches = 1;
         long[] found = Objects.requireNonNull(
-                        tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, Watch.NO_LIMIT))
+                        tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, 3, Watch.NO_LIMIT))
                 .vehicles();
         assertThat(budget.used()).isPositive();
 
         tracker.watches = 0;
-        tracker.closed();
+        tracker.closed(3);
         assertThat(budget.used()).isZero();
         assertThat(Objects.requireNonNull(
-                                tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, Watch.NO_LIMIT))
+                                tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, 3, Watch.NO_LIMIT))
                         .vehicles())
                 .isEqualTo(found);
         assertThat(budget.used()).isZero();

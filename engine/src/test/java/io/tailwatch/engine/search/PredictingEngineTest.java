@@ -298,6 +298,36 @@ class PredictingEngineTest {
     }
 
     @Test
+    void aRidersWatchesShareOneSearchAtTheGreatestKForAsLongAsThatIsAsked() {
+        long narrow = lookupsOfLastTicks(0, 3);
+        long wide = lookupsOfLastTicks(100, 40);
+
+        assertThat(lookupsOfLastTicks(100, 3, 10, 40)).isLessThan(wide + narrow / 2);
+        assertThat(lookupsOfLastTicks(50, 3, 40)).isLessThan(2 * narrow).isLessThan(wide / 2);
+    }
+
+    /** All watches but the first fall idle at that tick. */
+    private static long lookupsOfLastTicks(int idleFrom, int... ks) {
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 6000, 1, 5);
+        long rider = traffic.riders()[0];
+        TwoRegions regions = new TwoRegions(TOWN, 60);
+        Engine engine = regions.engine(0);
+        List<Watch> watches = IntStream.of(ks)
+                .mapToObj(k -> engine.watch(k, new long[] {rider}))
+                .toList();
+        long before = 0;
+        for (int tick = 0; tick < 100; tick++) {
+            before = tick == 70 ? engine.lookups() : before;
+            regions.advance(traffic.next(tick), _ -> false);
+            for (int i = 0; i < (tick < idleFrom ? ks.length : 1); i++) {
+                assertThat(watches.get(i).search(engine.slotOf(rider), Watch.NO_LIMIT).size()).isEqualTo(ks[i]);
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        return engine.lookups() - before;
+    }
+
+    @Test
     void aWatchStaysWarmWhenItsRiderLeavesAndComesBack() {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 3000, 1, 5);
         long rider = traffic.riders()[0];

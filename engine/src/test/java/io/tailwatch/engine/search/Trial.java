@@ -34,6 +34,7 @@ final class Trial {
     private record Watched(Query query, Watch[] watches) {}
 
     private static final int[] KS = {10, 1, 3, 100, 10, 30};
+    private static final int SHARERS = 5;
 
     private final TwoRegions regions;
     private final Oracle oracle;
@@ -51,11 +52,12 @@ final class Trial {
                 roads, window, forestOnly ? -1 : Predictor.FARTHEST_DM, seed % 5 == 4 ? 30_000 : Long.MAX_VALUE);
         oracle = new Oracle(roads.graph(), window);
         random = new SplittableRandom(seed);
-        // The last query repeats the first, so the two share a tracker.
-        for (int id = 0; id <= riders.length; id++) {
+        // The last queries share trackers with the first: one at the same k, and the rest at others.
+        for (int id = 0; id <= riders.length + SHARERS; id++) {
             int i = id % riders.length;
             long other = riders[(i + 1) % riders.length];
-            Query query = new Query(id, riders[i], KS[i % KS.length], "", List.of(other), 0, Query.FOREVER);
+            int k = KS[(i + Math.max(0, id - riders.length)) % KS.length];
+            Query query = new Query(id, riders[i], k, "", List.of(other), 0, Query.FOREVER);
             long[] leftOut = {riders[i], other};
             watched.add(new Watched(query, new Watch[] {
                 regions.engine(0).watch(query.k(), leftOut), regions.engine(1).watch(query.k(), leftOut)
