@@ -21,7 +21,8 @@ import java.util.Arrays;
 final class DwellPoints {
     static final int MOST = 12;
 
-    private static final int FLICKER_SPELLS = Integer.getInteger("spells", 10);
+    /** A path with more spells than this flickers. */
+    private static final int FLICKER_SPELLS = 10;
 
     // A step that no vehicle makes: a kilometre, and a share of what it covers in a window.
     private static final int JUMP_DM = 10_000;

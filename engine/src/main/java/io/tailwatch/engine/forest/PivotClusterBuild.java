@@ -14,12 +14,11 @@ import java.util.BitSet;
  */
 final class PivotClusterBuild {
     private static final int MOST_LATER_PAUSES = 3;
-    private static final int MOST_SHARED_TICKS = Integer.getInteger("shared", 3);
+    private static final int MOST_SHARED_TICKS = 3;
 
     /** Each tick of a build's life takes a byte a path. */
     private static final int LONGEST_LIFE = 40;
 
-    static final int LIFE = Integer.getInteger("life", 40);
     final PivotClusters pivotClusters;
 
     /** The paths that it has taken, less those that have gone or strayed. */
@@ -51,7 +50,7 @@ final class PivotClusterBuild {
 
     /** Over two thirds of a window, a vehicle at a steady speed has on average a seventh more slack than if its centre moved with it. */
     private static int life(PathStore paths) {
-        return Math.clamp(LIFE, 2, 99);
+        return Math.clamp(paths.window() * 2 / 3, 2, LONGEST_LIFE);
     }
 
     private static int laterPauses(PathStore paths) {

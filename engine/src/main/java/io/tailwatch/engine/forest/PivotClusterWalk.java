@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /** Goes down the {@link PivotClusters} for one search, and gives it the paths that no lower bound rules out. One thread at a time. */
 final class PivotClusterWalk {
     /** Opening a node is cheaper than measuring its centre, unless the readings turn out to rule out little. */
-    private static final int NODES_ON_TRUST = Integer.getInteger("trust", 12);
+    private static final int NODES_ON_TRUST = 12;
 
     private final Field field;
     private final RiderParts rider;

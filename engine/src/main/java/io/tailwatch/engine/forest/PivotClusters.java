@@ -9,8 +9,8 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The paths that stay near one point, in pivot clusters that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
@@ -20,7 +20,7 @@ import java.util.BitSet;
  */
 final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
-    private static final int SQUARE_BITS = Integer.getInteger("square", 11);
+    private static final int SQUARE_BITS = 11;
 
     /** A pivot cluster has a spare entry, and one more for so many members. */
     private static final int MEMBERS_PER_SPARE = 16;
@@ -46,9 +46,7 @@ final class PivotClusters {
     private Level[] levels = {};
     private int[] firstMembers = {0};
 
-    // The squares that have a pivot cluster, in order, and their pivot clusters.
-    private long[] squares = {};
-    private int[] clusterOfSquare = {};
+    private final Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
 
     /** The middle of the ticks for which the build is to serve. */
     private long middleTick;
@@ -78,7 +76,8 @@ final class PivotClusters {
         this.lastTick = lastTick;
         measured = 0;
         int middle = middle();
-        int[] starts = sortIntoSquares(slots, middle, workers);
+        long[] squares = squaresOf(slots, middle, workers);
+        int[] starts = sortInto(squares, slots);
         int count = starts.length - 1;
         long[] centres = new long[count];
         rows.reserve(count);
@@ -102,12 +101,12 @@ final class PivotClusters {
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
-        clusterOfSquare = new int[count];
+        bySquare.clear();
         members.reserve(slots.length + slots.length / MEMBERS_PER_SPARE + count, (int) (lastTick - paths.tick()));
         for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
             int square = tree.item(pivotCluster);
             levels[0].centres[pivotCluster] = centres[square];
-            clusterOfSquare[square] = pivotCluster;
+            bySquare.put(squares[starts[square]], pivotCluster);
             int size = starts[square + 1] - starts[square];
             firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
             members.enter(firstMembers[pivotCluster], firstMembers[pivotCluster + 1], slots, starts[square], size, centres[square]);
@@ -147,90 +146,68 @@ final class PivotClusters {
         return Math.clamp(window - 1 + middleTick - paths.tick(), 0, window - 1);
     }
 
-    /** Returns where each square's slots start, and then their end. */
-    private int[] sortIntoSquares(int[] slots, int middle, Workers workers) {
+    private long[] squaresOf(int[] slots, int middle, Workers workers) {
         long[] keys = new long[slots.length];
         workers.inBatches(slots.length, SLOTS_PER_TASK, (from, to) -> {
             long[] points = new long[to - from];
             long[] places = new long[to - from];
-            Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
+            paths.points(Arrays.copyOfRange(slots, from, to), to - from, middle, points);
             roads.plane().locate(points, points.length, places);
             for (int i = 0; i < places.length; i++) {
-                keys[from + i] = squareOf(places[i]);
+                keys[from + i] =
+                        (long) (Plane.x(places[i]) >> SQUARE_BITS) << Integer.SIZE | Plane.y(places[i]) >> SQUARE_BITS;
             }
         });
-        RadixSort.sort(keys, slots);
+        return keys;
+    }
+
+    /** Sorts the slots by their squares. Returns where each square's slots start, and then their end. */
+    private static int[] sortInto(long[] squares, int[] slots) {
+        RadixSort.sort(squares, slots);
         IntArrayList starts = new IntArrayList();
-        for (int i = 0; i <= keys.length; i++) {
-            if (i == 0 || i == keys.length || keys[i] != keys[i - 1]) {
+        for (int i = 0; i <= squares.length; i++) {
+            if (i == 0 || i == squares.length || squares[i] != squares[i - 1]) {
                 starts.add(i);
             }
         }
-        squares = new long[starts.size() - 1];
-        Arrays.setAll(squares, square -> keys[starts.getInt(square)]);
         return starts.toIntArray();
     }
 
-    private static long squareOf(long place) {
-        return (long) (Plane.x(place) >> SQUARE_BITS) << Integer.SIZE | Plane.y(place) >> SQUARE_BITS;
-    }
-
     /**
-     * Gives loose paths free entries in the pivot clusters that a build would have put them in. Returns those that now are members, and sets
-     * a bit for each that was measured in vain. Only once all pivot clusters have been measured.
+     * Gives loose paths free entries in the pivot clusters that a build would have put them in, and returns those that now are members.
+     * Only once all pivot clusters have been measured.
      */
-    IntArrayList adopt(int[] slots, BitSet refused, Workers workers) {
-        int middle = middle();
-        long[] wanted = new long[slots.length];
-        workers.inBatches(slots.length, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
-            long[] points = new long[to - from];
-            long[] places = new long[to - from];
-            paths.points(Arrays.copyOfRange(slots, from, to), to - from, middle, points);
-            roads.plane().locate(points, points.length, places);
-            for (int i = from; i < to; i++) {
-                int square = Arrays.binarySearch(squares, squareOf(places[i - from]));
-                wanted[i] = square < 0 ? -1 : (long) clusterOfSquare[square] << Integer.SIZE | slots[i];
-            }
-        });
-        Arrays.sort(wanted);
+    IntArrayList adopt(int[] slots, Workers workers) {
         IntArrayList entries = new IntArrayList();
-        IntArrayList pivotClusters = new IntArrayList();
         int entry = 0;
-        for (long key : wanted) {
+        for (long key : byPivotCluster(slots, workers)) {
             int pivotCluster = (int) (key >> Integer.SIZE);
-            if (pivotCluster < 0) {
-                continue;
-            }
-            entry = Math.max(entry, firstMembers[pivotCluster]);
-            while (entry < firstMembers[pivotCluster + 1] && members.of(entry) != Slacks.GONE) {
-                entry++;
-            }
-            if (entry < firstMembers[pivotCluster + 1]) {
+            int end = pivotCluster < 0 ? 0 : firstMembers[pivotCluster + 1];
+            entry = members.nextFree(pivotCluster < 0 ? 0 : Math.max(entry, firstMembers[pivotCluster]), end);
+            if (entry < end) {
                 members.put(entry, (int) key);
                 entries.add(entry++);
-                pivotClusters.add(pivotCluster);
             }
         }
+        int middle = middle();
         workers.inBatches(
                 entries.size(),
                 PIVOT_CLUSTERS_PER_TASK,
                 (from, to) -> meters.lend(
                         meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
-        IntArrayList adopted = new IntArrayList();
-        for (int i = 0; i < entries.size(); i++) {
-            int slack = members.of(entries.getInt(i));
-            int pivotCluster = pivotClusters.getInt(i);
-            if (slack == Slacks.GONE) {
-                refused.set(members.slot(entries.getInt(i)));
-            } else {
-                adopted.add(members.slot(entries.getInt(i)));
-                levels[0].reaches[pivotCluster] = levels[0].slacks[pivotCluster] = Math.max(levels[0].slacks[pivotCluster], slack);
-            }
+        measure(0, new IntArrayList(), workers, (_, _, _, _) -> {});
+        return IntArrayList.toList(
+                entries.intStream().filter(each -> members.of(each) != Slacks.GONE).map(members::slot));
+    }
+
+    /** Each slot under the pivot cluster of its square, or under -1, in order. */
+    private long[] byPivotCluster(int[] slots, Workers workers) {
+        long[] keys = squaresOf(slots, middle(), workers);
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = (long) bySquare.getOrDefault(keys[i], -1) << Integer.SIZE | slots[i];
         }
-        for (int level = 1; level < levels.length; level++) {
-            enclose(levels[level - 1], levels[level]);
-        }
-        return adopted;
+        Arrays.sort(keys);
+        return keys;
     }
 
     /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */

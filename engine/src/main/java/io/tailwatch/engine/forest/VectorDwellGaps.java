@@ -51,18 +51,10 @@ final class VectorDwellGaps implements DwellGaps {
 
     @Override
     public long gaps(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
-        if (TWO_POINTS && end - first >= EIGHT && others.length > LANDMARKS) {
-            gapsByEights(readings, first, end, others, other, step, gaps);
-            long sum = 0;
-            for (int point = first; point < end; point++) {
-                sum += gaps[point];
-            }
-            return sum;
-        }
         if (TWO_POINTS) {
-            int last = others.length > LANDMARKS ? end - (end - first) % 2 : first;
-            return (last == first ? 0 : gapsByTwos(readings, first, last, others, other, step, gaps))
-                    + PLAIN.gaps(readings, last, end, others, other + step * (last - first), step, gaps);
+            return end - first >= EIGHT && others.length > LANDMARKS
+                    ? gapsByEights(readings, first, end, others, other, step, gaps)
+                    : PLAIN.gaps(readings, first, end, others, other, step, gaps);
         }
         long sum = 0;
         for (int point = first; point < end; point++, other += step) {
@@ -73,7 +65,7 @@ final class VectorDwellGaps implements DwellGaps {
     }
 
     /** Four vectors are folded into one. The last round overlaps the one before. */
-    private static void gapsByEights(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
+    private static long gapsByEights(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
         int start = Math.min(other * LANDMARKS, others.length - INTS.length());
         int stride = step * INTS.length();
         IntVector lanes = EXACT.cast(IntVector.fromArray(INTS, LANES, 0));
@@ -104,28 +96,9 @@ final class VectorDwellGaps implements DwellGaps {
             a = EXACT.cast(a.max(EXACT.cast(oneOff.selectFrom(a))));
             EXACT.cast(order.selectFrom(a)).intoArray(gaps, point, FIRST_EIGHT);
         }
-    }
-
-    private static long gapsByTwos(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
-        int at = Math.min(other * LANDMARKS, others.length - INTS.length());
-        IntVector lanes = EXACT.cast(IntVector.fromArray(INTS, LANES, 0));
-        // With no step, both halves take the same other point.
-        IntVector wanted = EXACT.cast(lanes.and((step + 1) * LANDMARKS - 1));
-        wanted = EXACT.cast(wanted.add(other * LANDMARKS - at));
-        IntVector fourOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 4));
-        IntVector twoOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 2));
-        IntVector oneOff = EXACT.cast(lanes.lanewise(VectorOperators.XOR, 1));
         long sum = 0;
-        for (int point = first; point < end; point += 2, at += step * INTS.length()) {
-            IntVector gap = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at))));
-            gap = EXACT.cast(gap.sub(EXACT.cast(IntVector.fromArray(INTS, readings, point * LANDMARKS))));
-            gap = EXACT.cast(gap.abs());
-            gap = EXACT.cast(gap.max(EXACT.cast(fourOff.selectFrom(gap))));
-            gap = EXACT.cast(gap.max(EXACT.cast(twoOff.selectFrom(gap))));
-            gap = EXACT.cast(gap.max(EXACT.cast(oneOff.selectFrom(gap))));
-            gaps[point] = gap.lane(0);
-            gaps[point + 1] = gap.lane(LANDMARKS);
-            sum += (long) gaps[point] + gaps[point + 1];
+        for (int point = first; point < end; point++) {
+            sum += gaps[point];
         }
         return sum;
     }

@@ -24,6 +24,9 @@ class PivotClustersTest {
     private static final int VEHICLES = 1500;
     private static final int WINDOW = 30;
 
+    /** So many are left out of the build, and offered to it later. */
+    private static final int LATE = 200;
+
     @Test
     void everyEntryReachesEveryPathUnderItAndNoPathIsLost() {
         RoadGraph graph = CityGenerator.generate(3000, 2);
@@ -36,6 +39,7 @@ class PivotClustersTest {
         PivotClusters pivotClusters = new PivotClusters(roads, paths);
         IntArrayList strays = new IntArrayList();
         Distances distances = roads.newDistances();
+        int adopted = 0;
         for (int tick = 0; tick < WINDOW + 12; tick++) {
             PositionBatch batch = traffic.next(tick);
             long[] points = new long[VEHICLES];
@@ -44,16 +48,22 @@ class PivotClustersTest {
             }
             load(paths, tick, slots, points);
             if (tick == WINDOW) {
-                pivotClusters.buildClusters(slots.clone(), tick + 5, Workers.INLINE);
+                pivotClusters.buildClusters(Arrays.copyOf(slots, VEHICLES - LATE), tick + 5, Workers.INLINE);
                 pivotClusters.measureUpTo(0.5, strays, Workers.INLINE);
             } else if (tick > WINDOW) {
                 pivotClusters.advance(strays, Workers.INLINE);
                 pivotClusters.measureUpTo(1, strays, Workers.INLINE);
+                if (tick == WINDOW + 3) {
+                    adopted = pivotClusters
+                            .adopt(Arrays.copyOfRange(slots, VEHICLES - LATE, VEHICLES), Workers.INLINE)
+                            .size();
+                }
                 assertThat(checkReaches(pivotClusters, paths, distances) + strays.size())
-                        .isEqualTo(VEHICLES);
+                        .isEqualTo(VEHICLES - LATE + adopted);
             }
         }
         assertThat(pivotClusters.tree.height()).isGreaterThan(2);
+        assertThat(adopted).isGreaterThan(LATE / 2);
         assertThat(strays.size()).isBetween(1, VEHICLES / 10);
     }
 
