@@ -39,11 +39,11 @@ final class MixedDemand {
         mostK = k == mostK ? leastK : mostK;
     }
 
-    /** Whether any watch has asked in a tick before this one, since the last {@link #restart}. */
-    boolean isBefore(long loadedTick) {
-        return tick != loadedTick && mostK > 0;
+    boolean isFor(long loadedTick) {
+        return tick == loadedTick;
     }
 
+    /** It is 0 if none has asked. */
     int mostK() {
         return mostK;
     }
