@@ -47,7 +47,14 @@ final class PivotClusterWalk {
     private int nodesOnTrust;
     private boolean warm;
 
-    PivotClusterWalk(Field field, RiderParts rider, AnchoredBounds sketches, Ranking ranking, Scores scores, Leads leads, Effort effort) {
+    PivotClusterWalk(
+            Field field,
+            RiderParts rider,
+            AnchoredBounds sketches,
+            Ranking ranking,
+            Scores scores,
+            Leads leads,
+            Effort effort) {
         this.field = field;
         this.rider = rider;
         this.sketches = sketches;

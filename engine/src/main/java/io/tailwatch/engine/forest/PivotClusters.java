@@ -109,7 +109,13 @@ final class PivotClusters {
             bySquare.put(squares[starts[square]], pivotCluster);
             int size = starts[square + 1] - starts[square];
             firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
-            members.enter(firstMembers[pivotCluster], firstMembers[pivotCluster + 1], slots, starts[square], size, centres[square]);
+            members.enter(
+                    firstMembers[pivotCluster],
+                    firstMembers[pivotCluster + 1],
+                    slots,
+                    starts[square],
+                    size,
+                    centres[square]);
         }
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
@@ -196,8 +202,9 @@ final class PivotClusters {
                 (from, to) -> meters.lend(
                         meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
         measure(0, new IntArrayList(), workers, (_, _, _, _) -> {});
-        return IntArrayList.toList(
-                entries.intStream().filter(each -> members.of(each) != Slacks.GONE).map(members::slot));
+        return IntArrayList.toList(entries.intStream()
+                .filter(each -> members.of(each) != Slacks.GONE)
+                .map(members::slot));
     }
 
     /** Each slot under the pivot cluster of its square, or under -1, in order. */

@@ -65,7 +65,8 @@ final class VectorDwellGaps implements DwellGaps {
     }
 
     /** Four vectors are folded into one. The last round overlaps the one before. */
-    private static long gapsByEights(int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
+    private static long gapsByEights(
+            int[] readings, int first, int end, int[] others, int other, int step, int[] gaps) {
         int start = Math.min(other * LANDMARKS, others.length - INTS.length());
         int stride = step * INTS.length();
         IntVector lanes = EXACT.cast(IntVector.fromArray(INTS, LANES, 0));
@@ -90,9 +91,12 @@ final class VectorDwellGaps implements DwellGaps {
             IntVector d = EXACT.cast(wanted.selectFrom(EXACT.cast(IntVector.fromArray(INTS, others, at + 3 * stride))));
             d = EXACT.cast(d.sub(EXACT.cast(IntVector.fromArray(INTS, readings, (point + 6) * LANDMARKS))));
             d = EXACT.cast(d.abs());
-            a = EXACT.cast(EXACT.cast(a.blend(b, SECOND_FOURS)).max(EXACT.cast(fourOff.selectFrom(EXACT.cast(b.blend(a, SECOND_FOURS))))));
-            c = EXACT.cast(EXACT.cast(c.blend(d, SECOND_FOURS)).max(EXACT.cast(fourOff.selectFrom(EXACT.cast(d.blend(c, SECOND_FOURS))))));
-            a = EXACT.cast(EXACT.cast(a.blend(c, SECOND_TWOS)).max(EXACT.cast(twoOff.selectFrom(EXACT.cast(c.blend(a, SECOND_TWOS))))));
+            a = EXACT.cast(EXACT.cast(a.blend(b, SECOND_FOURS))
+                    .max(EXACT.cast(fourOff.selectFrom(EXACT.cast(b.blend(a, SECOND_FOURS))))));
+            c = EXACT.cast(EXACT.cast(c.blend(d, SECOND_FOURS))
+                    .max(EXACT.cast(fourOff.selectFrom(EXACT.cast(d.blend(c, SECOND_FOURS))))));
+            a = EXACT.cast(EXACT.cast(a.blend(c, SECOND_TWOS))
+                    .max(EXACT.cast(twoOff.selectFrom(EXACT.cast(c.blend(a, SECOND_TWOS))))));
             a = EXACT.cast(a.max(EXACT.cast(oneOff.selectFrom(a))));
             EXACT.cast(order.selectFrom(a)).intoArray(gaps, point, FIRST_EIGHT);
         }

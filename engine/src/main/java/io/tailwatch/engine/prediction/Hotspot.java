@@ -157,7 +157,9 @@ final class Hotspot {
 
     /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
     boolean enlistPacked(long[] keys, int count) {
-        if (isEmpty() ? count < PackedPaths.FOUNDERS || !PackedPaths.mayFound(paths, keys, count) : count < FEW_NEWCOMERS) {
+        if (isEmpty()
+                ? count < PackedPaths.FOUNDERS || !PackedPaths.mayFound(paths, keys, count)
+                : count < FEW_NEWCOMERS) {
             return false;
         }
         PackedPaths some = new PackedPaths(

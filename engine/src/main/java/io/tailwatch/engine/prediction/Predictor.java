@@ -218,7 +218,10 @@ public final class Predictor {
 
     private long firstGuess(Forecast forecast) {
         return forecast.expected == Forecast.UNKNOWN
-                ? Math.clamp(forecast.scaled(neighbourScore, neighbourK, forecast.question.k), stepDm, MAX_COLD_STEPS * stepDm)
+                ? Math.clamp(
+                        forecast.scaled(neighbourScore, neighbourK, forecast.question.k),
+                        stepDm,
+                        MAX_COLD_STEPS * stepDm)
                 : forecast.above(forecast.expected, RISE);
     }
 }

@@ -121,7 +121,8 @@ final class VectorSketchGaps implements SketchGaps {
             off = EXACT.cast(pairs.sub(EXACT.cast(anchor.lanewise(LSHL, Short.SIZE))));
             off = EXACT.cast(off.lanewise(ASHR, Short.SIZE));
             farthest = EXACT.cast(farthest.max(EXACT.cast(off.abs())));
-            off = EXACT.cast(EXACT.cast(off.add(anchor)).sub(EXACT.cast(IntVector.fromArray(INTS, sums, Sketches.SIZE + i))));
+            off = EXACT.cast(
+                    EXACT.cast(off.add(anchor)).sub(EXACT.cast(IntVector.fromArray(INTS, sums, Sketches.SIZE + i))));
             IntVector odd = EXACT.cast(off.abs());
             IntVector next = EXACT.cast(IntVector.fromArray(INTS, paths, at + j));
             anchor = EXACT.cast(readings.mul(EXACT.cast(IntVector.fromArray(INTS, ticks, j))));
@@ -134,7 +135,8 @@ final class VectorSketchGaps implements SketchGaps {
             off = EXACT.cast(next.sub(EXACT.cast(anchor.lanewise(LSHL, Short.SIZE))));
             off = EXACT.cast(off.lanewise(ASHR, Short.SIZE));
             farthest = EXACT.cast(farthest.max(EXACT.cast(off.abs())));
-            off = EXACT.cast(EXACT.cast(off.add(anchor)).sub(EXACT.cast(IntVector.fromArray(INTS, sums, Sketches.SIZE + j))));
+            off = EXACT.cast(
+                    EXACT.cast(off.add(anchor)).sub(EXACT.cast(IntVector.fromArray(INTS, sums, Sketches.SIZE + j))));
             IntVector oddNext = EXACT.cast(off.abs());
             off = EXACT.cast(EXACT.cast(evenNext.blend(even, SECOND_HALVES)).rearrange(SWAP_HALVES));
             even = EXACT.cast(off.max(EXACT.cast(even.blend(evenNext, SECOND_HALVES))));

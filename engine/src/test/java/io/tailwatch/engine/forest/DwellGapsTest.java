@@ -37,8 +37,8 @@ class DwellGapsTest {
                                 .siftRows(
                                         rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, lowerBounds, 2 * FAN_OUT)
                         : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, lowerBounds, 2 * FAN_OUT);
-                lowerBounds[FAN_OUT + 2] =
-                        Long.hashCode(twins.get(twin).gaps(highs, 6 - round % 7, 8 + round % 9, highs, 6, round % 2, lowerBounds));
+                lowerBounds[FAN_OUT + 2] = Long.hashCode(
+                        twins.get(twin).gaps(highs, 6 - round % 7, 8 + round % 9, highs, 6, round % 2, lowerBounds));
                 lowerBounds[FAN_OUT + 3] = twins.get(twin).firstBeyond(highs, 7, 7 + round % 13, 6, lowerBounds[7]);
                 int children = round % 5 == 0 ? 1 + round % FAN_OUT : FAN_OUT;
                 int at = PathRows.FIRST_PAIR * FAN_OUT;

@@ -46,7 +46,8 @@ class ScoreCacheTest {
         PathStore paths = new PathStore(WINDOW);
         Indexes indexes = new Indexes(roads, Horizon.of(WINDOW), paths, new MemoryBudget(0));
         Forest forest = new Forest(roads, paths);
-        ForestSearch search = new ForestSearch(forest, new AnchoredBounds(indexes), new Allowance(new ScratchRoom(Long.MAX_VALUE)));
+        ForestSearch search =
+                new ForestSearch(forest, new AnchoredBounds(indexes), new Allowance(new ScratchRoom(Long.MAX_VALUE)));
         List<ForestCursor> cursors = new ArrayList<>();
         Distances distances = roads.newDistances();
         int checked = 0;

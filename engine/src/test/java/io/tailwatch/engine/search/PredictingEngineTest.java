@@ -320,7 +320,10 @@ class PredictingEngineTest {
             before = tick == 70 ? engine.lookups() : before;
             regions.advance(traffic.next(tick), _ -> false);
             for (int i = 0; i < (tick < idleFrom ? ks.length : 1); i++) {
-                assertThat(watches.get(i).search(engine.slotOf(rider), Watch.NO_LIMIT).size()).isEqualTo(ks[i]);
+                assertThat(watches.get(i)
+                                .search(engine.slotOf(rider), Watch.NO_LIMIT)
+                                .size())
+                        .isEqualTo(ks[i]);
             }
             engine.plan(Workers.INLINE, () -> false);
         }
