@@ -29,6 +29,7 @@ final class Hotspot {
     static final int FEW_NEWCOMERS = 16;
 
     private static final int MOST_MEMBERS = 1 << 17;
+    private static final int HINTS = 1 << 12;
 
     /** It takes at most about one part in so many of the budget. */
     private static final int BUDGET_PARTS = 4;
@@ -59,6 +60,12 @@ final class Hotspot {
 
     /** By slot, one more than its member's number. */
     private int[] members = {};
+
+    /**
+     * A bit for each member's slot, which other slots share. Every path that a search of the forest lets through is looked up, and few
+     * are members, so this spares a cache miss each.
+     */
+    private final long[] hints = new long[HINTS];
 
     /** By a member's number in the generation before, its number now or {@link #NONE}. Empty if it has started afresh since. */
     private int[] renumbered = {};
@@ -139,6 +146,7 @@ final class Hotspot {
         ticks.clear();
         slots = new IntArrayList();
         members = IntArrays.EMPTY_ARRAY;
+        Arrays.fill(hints, 0);
         renumbered = IntArrays.EMPTY_ARRAY;
         roads = new HotspotRoads(index.graph(), window);
         removed = 0;
@@ -157,17 +165,19 @@ final class Hotspot {
 
     /** Makes members of the {@link PackedPaths} of some {@link SlotKeys}, unless they are few, and says whether it has. */
     boolean enlistPacked(long[] keys, int count) {
-        if (isEmpty()
-                ? count < PackedPaths.FOUNDERS || !PackedPaths.mayFound(paths, keys, count)
-                : count < FEW_NEWCOMERS) {
+        if (count < (isEmpty() ? PackedPaths.FOUNDERS : FEW_NEWCOMERS)) {
             return false;
         }
-        PackedPaths some = new PackedPaths(
-                paths,
-                Arrays.stream(keys, 0, count)
-                        .mapToInt(SlotKeys::slot)
-                        .filter(paths::holds)
-                        .toArray());
+        IntArrayList held = new IntArrayList(count);
+        for (int i = 0; i < count; i++) {
+            if (paths.holds(SlotKeys.slot(keys[i]))) {
+                held.add(SlotKeys.slot(keys[i]));
+            }
+        }
+        PackedPaths some = new PackedPaths(paths, held.toIntArray());
+        if (isEmpty() && !some.mayFound()) {
+            return false;
+        }
         IntArrayList packed = new IntArrayList();
         if (read(() -> packed.addAll(some.pick(this::isAmongMembers)) ? packed.size() : 0) < FEW_NEWCOMERS) {
             return false;
@@ -237,6 +247,7 @@ final class Hotspot {
         for (int slot : some) {
             slots.add(slot);
             members[slot] = slots.size();
+            hints[hint(slot)] |= 1L << slot;
         }
     }
 
@@ -295,7 +306,11 @@ final class Hotspot {
     /** Or {@link #NONE}. Without the lock, it may say so of a member that has just come. */
     int memberAt(int slot) {
         int[] seen = members;
-        return slot < seen.length ? seen[slot] - 1 : NONE;
+        return (hints[hint(slot)] >>> slot & 1) != 0 && slot < seen.length ? seen[slot] - 1 : NONE;
+    }
+
+    private static int hint(int slot) {
+        return slot / Long.SIZE % HINTS;
     }
 
     /** Or {@link #NONE}. */

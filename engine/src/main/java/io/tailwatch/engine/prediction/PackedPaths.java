@@ -1,7 +1,6 @@
 package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.store.PathStore;
-import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -45,17 +44,16 @@ final class PackedPaths {
     }
 
     /**
-     * Whether about half of some {@link SlotKeys} may be on crowded edges, going by a sample. Nearly every long list that a search reads
+     * Whether about half of them may be on crowded edges, going by a sample. Nearly every long list that a search reads
      * is ordinary traffic, and a pick would fetch five points of each path to find that out.
      */
-    static boolean mayFound(PathStore paths, long[] keys, int count) {
-        double share = SAMPLED / Math.sqrt(count);
-        Int2IntOpenHashMap visits = new Int2IntOpenHashMap();
+    boolean mayFound() {
+        double share = SAMPLED / Math.sqrt(slots.length);
+        Int2IntOpenHashMap sampled = new Int2IntOpenHashMap();
         int meetings = 0;
-        for (int i = 0; i < count; i++) {
-            int slot = SlotKeys.slot(keys[i]);
+        for (int slot : slots) {
             if (HashCommon.murmurHash3(slot + (int) paths.tick()) >>> 1 < share * Integer.MAX_VALUE) {
-                meetings += visits.addTo(Point.edge(paths.point(slot, paths.window() / 2)), 1);
+                meetings += sampled.addTo(Point.edge(paths.point(slot, paths.window() / 2)), 1);
             }
         }
         // Half of the paths, each with that many others, would meet this often twice over.
@@ -65,7 +63,7 @@ final class PackedPaths {
     /** Those that keep to crowded edges, if they are half of all and enough. Else those that keep among the members. */
     IntArrayList pick(Members members) {
         int founders = Math.max(FOUNDERS, slots.length / 2);
-        boolean founds = slots.length >= founders;
+        boolean founds = slots.length >= founders && mayFound();
         for (int sample = 0; founds && sample < SAMPLES.length; sample++) {
             for (long point : points(sample)) {
                 visits.addTo(Point.edge(point), 1);
