@@ -5,7 +5,7 @@ Matching, streams and resumes. [The list of areas](../README.md) explains each s
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [last-stream-admitted-twice](last-stream-admitted-twice.md) | Each server can give out the last place for a stream | fixed |
-| [long-search-never-finishes](long-search-never-finishes.md) | A search that needs more than a tick never finishes | open |
+| [long-search-never-finishes](long-search-never-finishes.md) | A search that needs many ticks never finishes | open |
 | [backlog-held-up-on-a-cold-server](backlog-held-up-on-a-cold-server.md) | A stream's backlog was held up on a server that had just started | partly fixed |
 | [resume-in-a-short-stall](resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | partly fixed |
 | [cancelled-ride-got-the-next-riders-results](cancelled-ride-got-the-next-riders-results.md) | A cancelled ride's subscriber got the next rider's results | fixed |

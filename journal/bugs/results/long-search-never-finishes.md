@@ -1,13 +1,14 @@
-# A search that needs more than a tick never finishes
+# A search that needs many ticks never finishes
 
 Status: open.
 
 **Found by** reading the code. It is the price of [breaking searches off](one-trail-query-staled-the-rest.md), and was shown only in the engine.
 
-**How it shows.** A trail query among tens of thousands of leaping phones is `incomplete` for as long as they leap. No answer is wrong.
+**How it shows.** A trail query among very many jumping phones is `incomplete` for as long as they jump. No answer is wrong.
 
-**Cause.** A search that is broken off forgets what it had, and starts again in the next tick. Prediction and the forest do the same.
+**Cause.** A search that was broken off forgot what it had, so one that needed more than a tick never finished. A trail search now reads its candidates 1,024 at a time, keeps those that it has read, and goes on in the next tick.
+That lasts while its key serves: at most 13 ticks of a window of 60. Each new key starts it again, so one that needs n ticks is `incomplete` for about n - 1 after each. Prediction and the forest still forget.
 
-**Why it is not fixed.** Letting it run on is the older bug, in which all of a region's riders lose results. Going on in the next tick needs a search that survives a change of every path under it. That was not built.
+**Why the rest is not fixed.** A candidate that was dropped is known to be out only while the key is in the window, so nothing carries over to the next key. In the forest, every tick changes the bounds that ruled paths out.
 
-**Test.** `TrailSearchTest.aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen`, expected to fail.
+**Tests.** `TrailSearchTest.aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen` passes. `oneThatNeedsLongerThanAKeyServesFinishesToo` is expected to fail.

@@ -13,6 +13,6 @@ Shorter searches are never broken off, since starting again would cost more than
 
 Searches of the forest [followed later](../memory/fleet-on-one-point-exhausted-the-heap.md).
 
-**Cost.** A trail query whose cold search takes longer than a tick is now [always `incomplete`](long-search-never-finishes.md).
+**Cost.** A trail query whose cold search takes many ticks is now [always `incomplete`](long-search-never-finishes.md).
 
 **Test.** `TrailSearchTest.aLongSearchStopsWhenToldAndTheNextIsExact`.

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * One trail query's search of one region. Once for each key it collects the <em>candidates</em>: every path whose lower bound is at
  * most its pruning <em>threshold</em>. So a search whose k-th score is within the threshold has missed nothing, and any other raises
  * the threshold.
+ *
+ * <p>A search that is broken off keeps the candidates that it has read, and the next goes on from there while the key serves.
  */
 final class TrailWatch implements Watch {
     // CPU nanoseconds. Only their ratios to the other searches' matter.
@@ -29,6 +31,9 @@ final class TrailWatch implements Watch {
     private static final int THRESHOLD_PARTS = 16;
 
     private static final long USUAL_BYTES = 64 * 1024;
+    /** A search that is broken off loses its work on at most so many paths. */
+    private static final int READ_TOGETHER = 1024;
+
     private static final long[] NO_TRAIL = {};
     private static final Candidates[] NO_GROUPS = {};
 
@@ -40,6 +45,12 @@ final class TrailWatch implements Watch {
 
     /** Those that the key began with, and those of each later search that met newcomers. */
     private Candidates[] groups = NO_GROUPS;
+
+    /** The paths that have been collected, and are in no group yet. */
+    private final IntArrayList unread = new IntArrayList();
+
+    /** Whether every group has all terms up to the watch's tick. */
+    private boolean upToDate;
 
     private long[] places = NO_TRAIL;
     private long tick = Long.MIN_VALUE;
@@ -82,15 +93,16 @@ final class TrailWatch implements Watch {
             places = new long[riderPlaces.length];
         }
         boolean warm = index != null;
-        int unread = warm ? (int) (paths.tick() - tick) : 0;
+        int missed = warm ? (int) (paths.tick() - tick) : 0;
         System.arraycopy(riderPlaces, 0, places, 0, places.length);
         tick = paths.tick();
+        upToDate = false;
         SearchContext context = trails.ownContext();
         context.begin(stop);
         int wantedDm = (int) Math.min(limitDm, mostDm);
         lastBarDm = Math.min(lastBarDm, wantedDm);
         if (index != null && index.serves()) {
-            catchUp(index, unread, context);
+            catchUp(index, missed, context);
         } else {
             collectAnew(newest, thresholdAbove(lastBarDm), context);
         }
@@ -123,7 +135,11 @@ final class TrailWatch implements Watch {
 
     private void breakOff() {
         nanos = Math.max(COSTLY_NANOS, nanosFor(trails.ownContext().terms));
-        release();
+        if (upToDate) {
+            keep();
+        } else {
+            release();
+        }
     }
 
     private static int nanosFor(long terms) {
@@ -144,55 +160,72 @@ final class TrailWatch implements Watch {
     }
 
     /** Reads the terms of so many ticks, and takes in the paths that have come. */
-    private void catchUp(TrailIndex current, int unread, SearchContext context) {
+    private void catchUp(TrailIndex current, int missed, SearchContext context) {
         for (Candidates group : groups) {
             group.dropGone(paths, current, layersSeen);
         }
-        int[] newcomers = collect(current, context);
-        if (newcomers.length > 0 || candidateCount() > 0) {
-            context.trail.follow(places, newcomers.length > 0 ? 0 : paths.window() - Math.max(1, unread));
+        unread.removeIf((int slot) -> !paths.holds(slot) || current.layerOf(slot) >= layersSeen);
+        collect(current, context);
+        if (!unread.isEmpty() || candidateCount() > 0) {
+            context.trail.follow(places, unread.isEmpty() ? paths.window() - Math.max(1, missed) : 0);
         }
         for (Candidates group : groups) {
-            group.readFrom(paths.window() - unread, thresholdDm, paths, context);
+            group.readFrom(paths.window() - missed, thresholdDm, paths, context);
         }
-        admit(newcomers, current.key(), context);
+        admit(current.key(), context);
     }
 
     private void collectAnew(TrailIndex current, int newThresholdDm, SearchContext context) {
+        upToDate = false;
         groups = NO_GROUPS;
+        unread.clear();
         index = current;
         corridor = context.corridorOf(places, current.key());
         thresholdDm = newThresholdDm;
         layersSeen = 0;
-        int[] collected = collect(current, context);
-        if (collected.length > 0) {
+        collect(current, context);
+        if (!unread.isEmpty()) {
             context.trail.follow(places, 0);
         }
-        admit(collected, current.key(), context);
+        admit(current.key(), context);
     }
 
     /** From the layers that it has not seen. */
-    private int[] collect(TrailIndex current, SearchContext context) {
-        IntArrayList slots = new IntArrayList();
+    private void collect(TrailIndex current, SearchContext context) {
         for (; layersSeen < current.layers().size(); layersSeen++) {
             current.layers()
                     .get(layersSeen)
                     .visit(Objects.requireNonNull(corridor), thresholdDm, context.trail.loops, slot -> {
                         if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
-                            slots.add(slot);
+                            unread.add(slot);
                         }
                     });
         }
-        return slots.toIntArray();
     }
 
-    private void admit(int[] slots, Key key, SearchContext context) {
-        Candidates group =
-                slots.length == 0 ? null : new Candidates(slots, this::isLeftOut, key, thresholdDm, paths, context);
-        if (group != null && group.count() > 0) {
-            groups = Arrays.copyOf(groups, groups.length + 1);
-            groups[groups.length - 1] = group;
+    /** Reads the unread paths. The groups must have the terms of the watch's tick. */
+    private void admit(Key key, SearchContext context) {
+        upToDate = true;
+        while (!unread.isEmpty()) {
+            int from = Math.max(0, unread.size() - READ_TOGETHER);
+            int[] slots = Arrays.copyOfRange(unread.elements(), from, unread.size());
+            context.allowance.hold(groupBytes());
+            Candidates group = new Candidates(slots, this::isLeftOut, key, thresholdDm, paths, context);
+            if (group.count() > 0) {
+                groups = Arrays.copyOf(groups, groups.length + 1);
+                groups[groups.length - 1] = group;
+            }
+            unread.size(from);
         }
+        unread.trim();
+    }
+
+    private long groupBytes() {
+        long bytes = 0;
+        for (Candidates group : groups) {
+            bytes += group.bytes();
+        }
+        return bytes;
     }
 
     private void rank(int wantedDm, Ranking ranking) {
@@ -237,9 +270,9 @@ final class TrailWatch implements Watch {
         return index == null ? null : index.key();
     }
 
-    /** Between ticks: collects by a new key, if it was searched in the loaded tick. */
+    /** Between ticks: collects by a new key, if it was searched in the loaded tick and would lose no search that is under way. */
     synchronized void moveTo(TrailIndex current, BooleanSupplier hurry) {
-        if (index != null && tick == paths.tick()) {
+        if (index != null && tick == paths.tick() && unread.isEmpty()) {
             SearchContext context = trails.ownContext();
             context.begin(hurry);
             try {
@@ -257,9 +290,7 @@ final class TrailWatch implements Watch {
     /** Whether there is room for what it knows. If not, it forgets that. */
     private boolean keep() {
         long bytes = (long) Long.BYTES * places.length + (corridor == null ? 0 : corridor.bytes());
-        for (Candidates group : groups) {
-            bytes += group.bytes();
-        }
+        bytes += groupBytes() + (long) Integer.BYTES * unread.elements().length;
         long wanted = closed ? 0 : bytes;
         boolean fits = trails.budget.resize(keptBytes, wanted, wanted <= USUAL_BYTES) && !closed;
         keptBytes = fits ? wanted : 0;
@@ -271,6 +302,8 @@ final class TrailWatch implements Watch {
 
     private void forget() {
         groups = NO_GROUPS;
+        unread.clear();
+        unread.trim();
         places = NO_TRAIL;
         index = null;
         corridor = null;

@@ -86,9 +86,11 @@ class TrailSearchTest {
         final TwoRegions regions =
                 new TwoRegions(RoadIndexes.build(graph), WINDOW, Predictor.FARTHEST_DM, Long.MAX_VALUE);
         final long[] trail;
+        final int vehicles;
         long tick;
 
-        JumpingFleet() {
+        JumpingFleet(int vehicles) {
+            this.vehicles = vehicles;
             while (tick < WINDOW) {
                 advance();
             }
@@ -99,7 +101,7 @@ class TrailSearchTest {
 
         void advance() {
             PositionBatch.Builder jumping = new PositionBatch.Builder(tick++);
-            for (int vehicle = 0; vehicle < 5000; vehicle++) {
+            for (int vehicle = 0; vehicle < vehicles; vehicle++) {
                 jumping.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
             }
             regions.advance(jumping.build(), _ -> false);
@@ -116,24 +118,33 @@ class TrailSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/results/long-search-never-finishes.md", withExceptions = AssertionError.class)
     void aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen() {
-        JumpingFleet fleet = new JumpingFleet();
+        assertFinishes(new JumpingFleet(5000), 2, 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/results/long-search-never-finishes.md", withExceptions = AssertionError.class)
+    void oneThatNeedsLongerThanAKeyServesFinishesToo() {
+        assertFinishes(new JumpingFleet(16_000), 10, 15);
+    }
+
+    private static void assertFinishes(JumpingFleet fleet, int neededTicks, int withinTicks) {
         AtomicInteger batches = new AtomicInteger();
         fleet.watch().searchUnless(() -> batches.incrementAndGet() < 0, fleet.trail.clone(), Watch.NO_LIMIT);
         Watch watch = fleet.watch();
         Matches found = null;
-        for (int tick = 0; tick < 10 && found == null; tick++) {
+        for (int tick = 0; tick < withinTicks && found == null; tick++) {
             fleet.advanceWithRider();
-            AtomicInteger left = new AtomicInteger(batches.get() / 2);
+            AtomicInteger left = new AtomicInteger(batches.get() / neededTicks);
             found = watch.searchUnless(() -> left.decrementAndGet() < 0, fleet.trail.clone(), Watch.NO_LIMIT);
         }
         assertThat(found).isNotNull();
+        assertThat(found).usingRecursiveComparison().isEqualTo(fleet.watch().search(fleet.trail, Watch.NO_LIMIT));
     }
 
     @Test
     void aLongSearchStopsWhenToldAndTheNextIsExact() {
-        JumpingFleet fleet = new JumpingFleet();
+        JumpingFleet fleet = new JumpingFleet(5000);
         long[] trail = fleet.trail;
         Watch stopped = fleet.watch();
 
