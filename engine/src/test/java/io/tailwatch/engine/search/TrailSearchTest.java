@@ -125,7 +125,7 @@ class TrailSearchTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/results/long-search-never-finishes.md", withExceptions = AssertionError.class)
     void oneThatNeedsLongerThanAKeyServesFinishesToo() {
-        assertFinishes(new JumpingFleet(16_000), 10, 15);
+        assertFinishes(new JumpingFleet(40_000), 20, 12);
     }
 
     private static void assertFinishes(JumpingFleet fleet, int neededTicks, int withinTicks) {
