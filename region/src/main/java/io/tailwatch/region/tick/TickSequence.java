@@ -4,7 +4,6 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
-import io.tailwatch.region.OwnShare;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +46,6 @@ final class TickSequence {
     RegionView taskAt(long tick) {
         MapPlan plan = parts.planAt(tick);
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
-    }
-
-    /** A team that lacks a server has no share, since few of its results may come. */
-    OwnShare ownShareAt(long tick) {
-        return OwnShare.of(
-                parts.peers().self(),
-                parts.control().clusterState().teams().serversAt(tick).stream()
-                        .filter(team -> team.stream().noneMatch(parts.liveness()::isQuiet))
-                        .toList());
     }
 
     /** The same as {@link #taskAt}, but under the map that the region holds if it {@link #putsOffInheriting}. */
