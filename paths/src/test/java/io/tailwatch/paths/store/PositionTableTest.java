@@ -57,6 +57,30 @@ class PositionTableTest {
     }
 
     @Test
+    void aRepeatIsComparedWithItsOwnPositionHoweverLongAgoThatCame() {
+        var table = new PositionTable(WINDOW);
+        var random = new SplittableRandom(1);
+        for (long tick = 0; tick < 3; tick++) {
+            for (long stored = 3000; stored <= 30_000; stored += 3000) {
+                long[] fresh = LongStream.range(stored - 3000, stored).toArray();
+                table.store(tick, fresh, pointsOf(fresh), fresh.length, new byte[fresh.length]);
+                // Each reaches further back, and the last to the tick's first position.
+                long[] repeats = {stored - 1, stored - 1 - random.nextLong(stored), stored - stored * stored / 30_000};
+                byte[] outcomes = new byte[repeats.length];
+                table.store(tick, repeats, pointsOf(repeats), repeats.length, outcomes);
+                assertThat(outcomes).containsOnly(PositionTable.REPEATED);
+            }
+            table.seal(tick);
+        }
+    }
+
+    private static long[] pointsOf(long[] vehicles) {
+        return LongStream.of(vehicles)
+                .map(vehicle -> Point.of((int) vehicle, 7))
+                .toArray();
+    }
+
+    @Test
     void aVehicleIsCountedAsLiveForItsWindowAndNotMuchLonger() {
         PositionTable table = new PositionTable(new Window(60));
         for (int tick = 0; tick < 400; tick++) {
