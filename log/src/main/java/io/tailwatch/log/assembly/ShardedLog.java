@@ -184,7 +184,8 @@ public final class ShardedLog implements PositionLog {
     public Machine newMachine(int group) {
         Scratch scratch = storage.scratchOfGroup().apply(group);
         scratches.merge(group, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
-        var machine = new ShardMachine(config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed);
+        var machine = new ShardMachine(
+                config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed, () -> searchedThrough);
         replicas.put(group, machine);
         return machine;
     }
@@ -212,7 +213,7 @@ public final class ShardedLog implements PositionLog {
                     storage.dataDir(),
                     config.clusterId(),
                     () -> new ShardMachine(
-                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
+                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {}, () -> -1)));
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);

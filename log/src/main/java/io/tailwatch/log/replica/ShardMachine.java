@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,9 @@ public final class ShardMachine implements Machine {
     private final AtomicLong sealsSinceRead = new AtomicLong();
     private final Retention retention;
     private final Runnable onSeal;
+    /** The newest tick whose searches have ended on this server. */
+    private final LongSupplier searched;
+
     private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
     /** The first tick of each run that one entry sealed, by its last. */
     private final NavigableMap<Long, Long> leaps = new ConcurrentSkipListMap<>();
@@ -91,7 +95,9 @@ public final class ShardMachine implements Machine {
             Scratch scratch,
             ReplicaRoom.Share room,
             Platform platform,
-            Runnable onSeal) {
+            Runnable onSeal,
+            LongSupplier searched) {
+        this.searched = searched;
         this.room = room;
         var window = new Window(config.window());
         table = new PositionTable(window, scratch);
@@ -146,8 +152,8 @@ public final class ShardMachine implements Machine {
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
         requireRoom();
-        // An entry after the seal, when the tick's reads no longer need the cores.
-        table.offload();
+        // The newest column waits until its tick's searches no longer need the cores.
+        table.offload(manual ? table.sealed() : Math.max(table.sealed() - 1, searched.getAsLong()));
         Entry entry = read(bytes);
         table.enter(index);
         var before = new Mark(applied, table.sealed());

@@ -366,7 +366,8 @@ class ReplicaNamesTest {
                 Scratch.NONE,
                 new ReplicaRoom(1L << 30, () -> 0, _ -> false).newShare(Groups.of(0, 0)),
                 new SimulatedTime(1, Instant.EPOCH),
-                () -> {});
+                () -> {},
+                () -> -1);
     }
 
     private static ClusterConfig config(Schedule schedule) {

@@ -34,6 +34,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,38 @@ class ShardMachineTest {
     private record Proposal(Entry plain, List<NumberedPositions> shortened) {}
 
     private final List<Entry> log = new ArrayList<>();
+
+    @Test
+    void aColumnGoesToTheScratchWhenItsSearchesHaveEndedOrElseAfterTheNextSeal() {
+        var searched = new AtomicLong(START - 1);
+        var copies = new AtomicInteger();
+        Scratch counting = _ -> {
+            copies.incrementAndGet();
+            return null;
+        };
+        var machine = new ShardMachine(
+                config(Schedule.WALL),
+                Town.ROADS.plane(),
+                counting,
+                new ReplicaRoom(1L << 30, () -> 0, _ -> false).newShare(Groups.of(0, 0)),
+                new SimulatedTime(1, Instant.EPOCH),
+                () -> {},
+                searched::get);
+        LongConsumer sealAndGoOn = tick -> {
+            var position = PackedPositions.pack(tick, new long[] {1}, new long[] {HERE}, 1);
+            append(machine, new Entry(tick, true, tick, List.of(position)));
+            append(machine, new Entry(tick, false, tick, List.of()));
+        };
+
+        sealAndGoOn.accept(START);
+        assertThat(copies).hasValue(0);
+        searched.set(START);
+        append(machine, new Entry(START, false, START, List.of()));
+        assertThat(copies).hasValue(1);
+        sealAndGoOn.accept(START + 1);
+        sealAndGoOn.accept(START + 2);
+        assertThat(copies).hasValue(2);
+    }
 
     @Test
     void aYoungGroupExportsNoTicksFromLongBeforeItsFounding() {
@@ -413,7 +448,13 @@ class ShardMachineTest {
 
     private static ShardMachine machine(ClusterConfig config, ReplicaRoom.Share room) {
         return new ShardMachine(
-                config, Town.ROADS.plane(), Scratch.NONE, room, new SimulatedTime(1, Instant.EPOCH), () -> {});
+                config,
+                Town.ROADS.plane(),
+                Scratch.NONE,
+                room,
+                new SimulatedTime(1, Instant.EPOCH),
+                () -> {},
+                () -> -1);
     }
 
     private static ClusterConfig config(Schedule schedule) {
