@@ -15,6 +15,7 @@ import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.log.assembly.ShardedLog;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.region.tick.WarmUp;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -186,6 +187,9 @@ public final class Server implements AutoCloseable {
                         && (isNew || parts.isHome())
                         && !Drain.of(liveness, self.id()).givesUp(Drain.Work.CLIENTS),
                 status::get,
+                () -> parts.ticks().recentTicks().stream()
+                        .mapToDouble(TickStats::matchCpuMs)
+                        .toArray(),
                 () -> ServerStatus.mapOf(parts.control().view().clusterState()),
                 parts,
                 registry,

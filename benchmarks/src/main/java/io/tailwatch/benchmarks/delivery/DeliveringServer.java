@@ -83,6 +83,7 @@ final class DeliveringServer {
                         platform, loop, config.schedule(), liveness, book, collector, log, config.shards(), registry),
                 () -> true,
                 Map::of,
+                () -> new double[0],
                 Optional::empty,
                 FixedQueries.stub(Admin.class, (_, _, _) -> false),
                 registry,

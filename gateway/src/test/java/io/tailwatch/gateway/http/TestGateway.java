@@ -116,6 +116,7 @@ public final class TestGateway implements AutoCloseable {
                 new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, cluster, 2, registry),
                 () -> cluster.ready,
                 cluster::status,
+                () -> new double[] {12},
                 () -> Optional.of(RegionMap.even(1, new int[] {0, 1})),
                 cluster,
                 registry,

@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.operator;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.positions.FixCounts;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.streams.Streams;
@@ -8,6 +7,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Liveness;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -57,11 +57,9 @@ public final class LoadBoard {
         Totals cpuBefore = history.get(Math.max(0, history.size() - CPU_POSTS));
         history.add(now);
         Totals before = history.size() > RESULT_POSTS ? history.removeFirst() : history.getFirst();
-        JsonNode status = Json.MAPPER.valueToTree(parts.status().get());
-        JsonNode ticks = status.path("ticks");
         Load load = new Load(
                 parts.self().id(),
-                recentMean(ticks, "match_cpu_ms"),
+                recentMean(parts.matchCpuMs().get()),
                 Math.round(100.0
                                 * (double) (now.cpuNanos - cpuBefore.cpuNanos)
                                 / (double) Math.max(1, now.nanos - cpuBefore.nanos))
@@ -83,10 +81,8 @@ public final class LoadBoard {
                 .toList();
     }
 
-    private static double recentMean(JsonNode ticks, String field) {
-        double mean = ticks.valueStream()
-                .skip(Math.max(0, ticks.size() - CPU_TICKS))
-                .mapToDouble(tick -> tick.path(field).asDouble())
+    private static double recentMean(double[] ticks) {
+        double mean = Arrays.stream(ticks, Math.max(0, ticks.length - CPU_TICKS), ticks.length)
                 .average()
                 .orElse(0);
         return Math.round(mean * 10) / 10.0;

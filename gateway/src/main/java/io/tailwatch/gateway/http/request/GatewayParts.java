@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * What a gateway needs of its server.
  *
  * @param status gives the body of {@code /v1/status}, as anything that Jackson writes as an object
+ * @param matchCpuMs of each of its last ticks, oldest first
  * @param regions the map in force. Its cuts are vehicles and their places, so it is never given out as it is.
  * @param keys turn on TLS
  * @param tokens if null, every request is allowed
@@ -39,6 +40,7 @@ public record GatewayParts(
         Streams streams,
         BooleanSupplier ready,
         Supplier<Object> status,
+        Supplier<double[]> matchCpuMs,
         Supplier<Optional<RegionMap>> regions,
         Admin admin,
         PrometheusMeterRegistry registry,
