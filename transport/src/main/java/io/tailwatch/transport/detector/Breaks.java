@@ -27,6 +27,6 @@ final class Breaks {
 
     /** The older one is, the less it counts. */
     double lately(long awake) {
-        return count * StrictMath.exp((double) (countedAwake - awake) / FADE);
+        return count == 0 ? 0 : count * StrictMath.exp((double) (countedAwake - awake) / FADE);
     }
 }

@@ -71,6 +71,8 @@ public final class FailureDetector implements Liveness {
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
     private Set<Integer> joining = Set.of();
+    private boolean hasCountedPeers;
+    private int majority;
     private SelfReport report = SelfReport.NONE;
     private volatile long roundTripMillis;
     private volatile double linkBreaks;
@@ -316,6 +318,7 @@ public final class FailureDetector implements Liveness {
         }
     }
 
+    /** It runs too seldom to stay in any cache. So while all is well it avoids streams, which were half of its time. */
     public void step() {
         long now = nanos.getAsLong();
         long sinceLastStep = stalls.step(now);
@@ -327,7 +330,7 @@ public final class FailureDetector implements Liveness {
         roundTripMillis = Neighbours.quickRoundTrip(peers) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
-        boolean askAll = time.step(now, peers.stream().anyMatch(peer -> !joining.contains(peer.id)));
+        boolean askAll = time.step(now, hasCountedPeers);
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
@@ -373,6 +376,8 @@ public final class FailureDetector implements Liveness {
             Map<Integer, PeerWatch> index = new HashMap<>();
             peers.forEach(peer -> index.put(peer.id, peer));
             byId = index;
+            hasCountedPeers = peers.stream().anyMatch(peer -> !joining.contains(peer.id));
+            majority = list.majority();
             Zones zones = Zones.of(list.members());
             peers.forEach(peer -> peer.zone = zones.nameOf(peer.id));
             Neighbours.choose(self, peers);
@@ -442,7 +447,7 @@ public final class FailureDetector implements Liveness {
         }
         ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
         Arrays.sort(ages);
-        long age = ages[Math.min(list.majority() - 1, peers.size())];
+        long age = ages[Math.min(majority - 1, peers.size())];
         boolean enough = age < LEASE
                 && peers.size() < list.members().size()
                 && !setup.links().isTripped();

@@ -2,6 +2,7 @@ package io.tailwatch.transport.detector;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -76,8 +77,11 @@ final class MajorityClock {
      * @param minority how many clocks may be wrong
      */
     static List<Span> withUnheard(List<Span> heard, int minority) {
+        if (heard.size() > 2 * minority) {
+            return heard;
+        }
         Span anywhere = heard.stream().reduce(Span::hull).orElseThrow();
-        int unheard = Math.max(0, 2 * minority + 1 - heard.size());
+        int unheard = 2 * minority + 1 - heard.size();
         return Stream.concat(heard.stream(), Collections.nCopies(unheard, anywhere).stream())
                 .toList();
     }
@@ -88,7 +92,12 @@ final class MajorityClock {
     }
 
     private static long[] sorted(List<Span> clocks, ToLongFunction<Span> bound) {
-        return clocks.stream().mapToLong(bound).sorted().toArray();
+        long[] bounds = new long[clocks.size()];
+        for (int i = 0; i < bounds.length; i++) {
+            bounds[i] = bound.applyAsLong(clocks.get(i));
+        }
+        Arrays.sort(bounds);
+        return bounds;
     }
 
     /**

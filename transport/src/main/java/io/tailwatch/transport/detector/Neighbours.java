@@ -1,6 +1,7 @@
 package io.tailwatch.transport.detector;
 
 import io.tailwatch.transport.Liveness.Verdict;
+import java.util.Arrays;
 import java.util.List;
 
 /** The few peers that a server exchanges beats with all the time. */
@@ -24,21 +25,27 @@ final class Neighbours {
 
     /** A slow link of this server's own lengthens them all, while two thirds of its neighbours may be slow themselves. */
     static long quickRoundTrip(List<PeerWatch> peers) {
-        long[] trips = peers.stream()
-                .filter(peer -> peer.neighbour && peer.verdict == Verdict.UP)
-                .mapToLong(peer -> peer.roundTrip)
-                .sorted()
-                .toArray();
-        return trips.length == 0 ? 0 : trips[(trips.length - 1) / 3];
+        long[] trips = new long[peers.size()];
+        int count = 0;
+        for (PeerWatch peer : peers) {
+            if (peer.neighbour && peer.verdict == Verdict.UP) {
+                trips[count++] = peer.roundTrip;
+            }
+        }
+        Arrays.sort(trips, 0, count);
+        return count == 0 ? 0 : trips[(count - 1) / 3];
     }
 
     /** What over half of the links have had, so that a neighbour's bad link does not count against this server. */
     static double usualBreaks(List<PeerWatch> peers, long awake) {
-        double[] breaks = peers.stream()
-                .filter(peer -> peer.neighbour)
-                .mapToDouble(peer -> peer.breaks.lately(awake))
-                .sorted()
-                .toArray();
-        return breaks.length == 0 ? 0 : breaks[(breaks.length - 1) / 2];
+        double[] breaks = new double[peers.size()];
+        int count = 0;
+        for (PeerWatch peer : peers) {
+            if (peer.neighbour) {
+                breaks[count++] = peer.breaks.lately(awake);
+            }
+        }
+        Arrays.sort(breaks, 0, count);
+        return count == 0 ? 0 : breaks[(count - 1) / 2];
     }
 }

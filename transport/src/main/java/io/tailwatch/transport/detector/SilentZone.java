@@ -5,6 +5,7 @@ import static io.tailwatch.transport.detector.DetectorTimes.PATIENCE;
 import static io.tailwatch.transport.detector.DetectorTimes.SILENCE;
 
 import io.tailwatch.transport.Liveness.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,9 +19,12 @@ final class SilentZone {
 
     /** The servers that are lost with their zone. They are lost together, so that their regions move once. */
     static Set<Integer> lost(List<PeerWatch> peers, long awake) {
-        List<PeerWatch> fading = peers.stream()
-                .filter(peer -> wasLatelyUp(peer, awake) && peer.unansweredFor(awake) >= ASKING)
-                .toList();
+        List<PeerWatch> fading = new ArrayList<>();
+        for (PeerWatch peer : peers) {
+            if (wasLatelyUp(peer, awake) && peer.unansweredFor(awake) >= ASKING) {
+                fading.add(peer);
+            }
+        }
         if (fading.size() < 2) {
             return Set.of();
         }

@@ -96,6 +96,12 @@ final class Verdicts {
      * set that stays has nothing to give way to. A server returns only once it reaches all who serve.
      */
     boolean mustStandAside(List<PeerWatch> peers, long awake) {
+        if (areAllUp(peers)) {
+            wholeAwake = awake;
+            lowestAwake = awake;
+            aside = false;
+            return false;
+        }
         // Two majorities share a server, which vouches for the far end: only a server with a majority counts as up.
         List<PeerWatch> farEnd = peers.stream()
                 .filter(peer ->
@@ -115,6 +121,15 @@ final class Verdicts {
         long wait = GIVING_WAY + (lowest && far.getCount() > 1 ? LEASE / 2 : 0);
         aside = !farEnd.isEmpty() && (aside || awake - wholeAwake > wait || awake - lowestAwake > TANGLED);
         return aside;
+    }
+
+    private static boolean areAllUp(List<PeerWatch> peers) {
+        for (PeerWatch peer : peers) {
+            if (peer.verdict != Verdict.UP) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean vouches(PeerWatch witness, PeerWatch peer, long awake) {
