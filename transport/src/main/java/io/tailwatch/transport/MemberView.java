@@ -7,9 +7,15 @@ public interface MemberView {
     /** All the cluster's servers, up or not, in order of id. */
     List<Member> members();
 
-    /** The members that a majority is counted among. */
+    /** The members that a majority is counted among. A gateway asks at each region's reply, so it seldom makes a list. */
     default List<Member> counted() {
-        return members().stream().filter(member -> !member.joining()).toList();
+        List<Member> all = members();
+        for (Member member : all) {
+            if (member.joining()) {
+                return all.stream().filter(each -> !each.joining()).toList();
+            }
+        }
+        return all;
     }
 
     /** The same with their version. */
