@@ -24,12 +24,12 @@ final class Neighbours {
     }
 
     /** A slow link of this server's own lengthens them all, while two thirds of its neighbours may be slow themselves. */
-    static long quickRoundTrip(List<PeerWatch> peers) {
+    static long quickDelay(List<PeerWatch> peers, ZoneDistances distances) {
         long[] trips = new long[peers.size()];
         int count = 0;
         for (PeerWatch peer : peers) {
             if (peer.neighbour && peer.verdict == Verdict.UP) {
-                trips[count++] = peer.roundTrip;
+                trips[count++] = Math.max(0, peer.roundTrip - distances.nanosTo(peer.zone));
             }
         }
         Arrays.sort(trips, 0, count);
