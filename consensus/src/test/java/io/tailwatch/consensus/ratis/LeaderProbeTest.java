@@ -5,7 +5,12 @@ import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SetLiveness;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.detector.SteppedNetwork;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +74,31 @@ class LeaderProbeTest {
     void aLongStallCountsOnce() {
         assertThat(LongStream.rangeClosed(1, 9).map(second -> firstVerdict(1, 1000 * second)))
                 .allMatch(at -> at >= 0);
+    }
+
+    @Test
+    void falseAlarmsAboutSeveralLeadersMakeEveryFollowerMorePatientForAMinute() {
+        var time = new SimulatedTime(1, Instant.EPOCH);
+        var network = new SteppedNetwork(time, 5);
+        List<Long> waits = new ArrayList<>();
+        for (int leader : new int[] {1, 1, 2, 3, 4}) {
+            waits.add(waitForAStallThatEndsAtOnce(network.ends.get(waits.size()), leader));
+        }
+        time.advance(Duration.ofMillis(FalseAlarms.KEPT_MILLIS));
+        waits.add(waitForAStallThatEndsAtOnce(network.ends.getFirst(), 1));
+
+        assertThat(waits).containsExactly(80L, 80L, 80L, 160L, 320L, 80L);
+    }
+
+    private static long waitForAStallThatEndsAtOnce(Liveness follower, int leader) {
+        var answer = new CompletableFuture<Void>();
+        var own = new LeaderProbe(follower, _ -> answer);
+        long waited = LongStream.iterate(0, now -> now + STEP)
+                .filter(now -> own.findsStalled(leader, 1, 0, now))
+                .findFirst()
+                .orElseThrow();
+        answer.complete(null);
+        return waited;
     }
 
     /** Enough of its heartbeats get through that neither the failure detector nor Ratis would replace it. */

@@ -184,7 +184,8 @@ public final class ShardedLog implements PositionLog {
     public Machine newMachine(int group) {
         Scratch scratch = storage.scratchOfGroup().apply(group);
         scratches.merge(group, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
-        var machine = new ShardMachine(config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed);
+        var machine = new ShardMachine(
+                config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed, () -> searchedThrough);
         replicas.put(group, machine);
         return machine;
     }
@@ -194,8 +195,12 @@ public final class ShardedLog implements PositionLog {
             SaveRequest request = SaveRequest.read(message);
             return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
         });
-        parts.peers().serve(Topic.WATERMARK, (_, watermark) -> {
-            gateways.hear(Watermark.read(watermark));
+        parts.peers().serve(Topic.WATERMARK, (_, message) -> {
+            Watermark watermark = Watermark.read(message);
+            gateways.hear(watermark);
+            if (watermark.tick() <= parts.clock().closed()) {
+                parts.loop().execute(this::tendSeals);
+            }
             return CompletableFuture.completedFuture(new byte[0]);
         });
         parts.peers().serve(Topic.REPEAT_POSITIONS, (leader, request) -> {
@@ -212,7 +217,7 @@ public final class ShardedLog implements PositionLog {
                     storage.dataDir(),
                     config.clusterId(),
                     () -> new ShardMachine(
-                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
+                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {}, () -> -1)));
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);

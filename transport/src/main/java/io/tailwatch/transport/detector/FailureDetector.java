@@ -59,6 +59,7 @@ public final class FailureDetector implements Liveness {
     private final Announcements announcements;
     private final Verdicts verdicts;
     private final LinkChecks linkChecks;
+    private final ZoneDistances distances = new ZoneDistances();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     /** The lists of senders that this server does not know. */
@@ -71,8 +72,10 @@ public final class FailureDetector implements Liveness {
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
     private Set<Integer> joining = Set.of();
+    private boolean hasCountedPeers;
+    private int majority;
     private SelfReport report = SelfReport.NONE;
-    private volatile long roundTripMillis;
+    private volatile long linkDelayMillis;
     private volatile double linkBreaks;
     private long steps;
     private long toldWallOffset;
@@ -183,8 +186,14 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
-    public long roundTripMillis() {
-        return roundTripMillis;
+    public long linkDelayMillis() {
+        return linkDelayMillis;
+    }
+
+    @Override
+    public long distanceMillis(int server) {
+        PeerWatch peer = byId.get(server);
+        return peer == null ? 0 : distances.nanosTo(peer.zone) / MILLI;
     }
 
     @Override
@@ -299,7 +308,9 @@ public final class FailureDetector implements Liveness {
             announcements.restarted(sender, beat.run());
         }
         boolean answer = peer.hear(beat, run, now, stalls.awake());
-        peer.timeRoundTrip(stalls.listeningSince(now));
+        if (peer.timeRoundTrip(stalls.listeningSince(now))) {
+            distances.add(peer.zone, peer.roundTrip);
+        }
         time.hear(peer, now);
         announcements.read(beat.news());
         boolean sameList = beat.membersVersion() == list.version()
@@ -316,6 +327,7 @@ public final class FailureDetector implements Liveness {
         }
     }
 
+    /** It runs too seldom to stay in any cache. So while all is well it avoids streams, which were half of its time. */
     public void step() {
         long now = nanos.getAsLong();
         long sinceLastStep = stalls.step(now);
@@ -324,10 +336,10 @@ public final class FailureDetector implements Liveness {
             LOG.warn("This server stood still for {} ms", sinceLastStep / MILLI);
             verdicts.stalled(awake);
         }
-        roundTripMillis = Neighbours.quickRoundTrip(peers) / MILLI;
+        linkDelayMillis = Neighbours.quickDelay(peers, distances) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
-        boolean askAll = time.step(now, peers.stream().anyMatch(peer -> !joining.contains(peer.id)));
+        boolean askAll = time.step(now, hasCountedPeers);
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
@@ -373,6 +385,8 @@ public final class FailureDetector implements Liveness {
             Map<Integer, PeerWatch> index = new HashMap<>();
             peers.forEach(peer -> index.put(peer.id, peer));
             byId = index;
+            hasCountedPeers = peers.stream().anyMatch(peer -> !joining.contains(peer.id));
+            majority = list.majority();
             Zones zones = Zones.of(list.members());
             peers.forEach(peer -> peer.zone = zones.nameOf(peer.id));
             Neighbours.choose(self, peers);
@@ -397,7 +411,8 @@ public final class FailureDetector implements Liveness {
         long awake = stalls.awake();
         Set<Integer> lostWithZone = hasMajority ? SilentZone.lost(peers, awake) : Set.of();
         for (PeerWatch peer : peers) {
-            peer.quiet = peer.unansweredFor(awake) > QUIET;
+            // One lost packet holds up a distant peer's beats until it has been repeated.
+            peer.quiet = peer.unansweredFor(awake) > QUIET + distances.nanosTo(peer.zone) * 3 / 2;
             Verdict verdict =
                     lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
             if (verdict != peer.verdict) {
@@ -420,8 +435,8 @@ public final class FailureDetector implements Liveness {
     private void noteSilences(long awake) {
         for (PeerWatch peer : peers) {
             peer.timeAbsence(awake);
-            boolean strained = Math.max(report.allowedSilence(), peer.report.allowedSilence()) > SILENCE;
-            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), strained, awake);
+            peer.breaks.review(
+                    peer.ended ? 0 : peer.unansweredFor(awake), stalls.count() + peer.report.stalls(), awake);
         }
         linkBreaks = Neighbours.usualBreaks(peers, awake);
     }
@@ -442,7 +457,7 @@ public final class FailureDetector implements Liveness {
         }
         ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
         Arrays.sort(ages);
-        long age = ages[Math.min(list.majority() - 1, peers.size())];
+        long age = ages[Math.min(majority - 1, peers.size())];
         boolean enough = age < LEASE
                 && peers.size() < list.members().size()
                 && !setup.links().isTripped();
@@ -459,7 +474,7 @@ public final class FailureDetector implements Liveness {
 
         boolean changed = enough != report.hasMajority();
 
-        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed, allAside);
+        var fresh = new SelfReport(enough, stalls.allowedSilence(), stalls.count(), missed, allAside);
         if (!fresh.equals(report)) {
             report = fresh;
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);
