@@ -86,7 +86,7 @@ Five regions, side by side, on new seeds and three fifths of a city or less. Cel
 | --- | ---: | ---: | ---: | ---: |
 | Before | 1,045 | 993 | 428 | 207 |
 | After | 981 | 982 | 433 | 212 |
-| With `benchmarks/adopting-clusters.patch` | 1,074 | 966 | 403 | 210 |
+| With a patch for adopting clusters, which was merged later | 1,074 | 966 | 403 | 210 |
 
 **Matching without a spot is no cheaper.** The patch lets pivot clusters adopt paths that have stopped jumping, puts their centres on junctions, and scores those with a kernel of their own. That gave 4% in one region, and nothing that shows on five.
 

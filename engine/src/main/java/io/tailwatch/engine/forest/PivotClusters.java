@@ -5,9 +5,11 @@ import io.tailwatch.engine.store.Pool;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -19,6 +21,9 @@ import java.util.Arrays;
 final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
     private static final int SQUARE_BITS = 11;
+
+    /** A pivot cluster has a spare entry, and one more for so many members. */
+    private static final int MEMBERS_PER_SPARE = 16;
 
     private static final int SLOTS_PER_TASK = 8192;
     private static final int PIVOT_CLUSTERS_PER_TASK = 256;
@@ -40,6 +45,8 @@ final class PivotClusters {
     private final Pool<Slacks.Meter> meters;
     private Level[] levels = {};
     private int[] firstMembers = {0};
+
+    private final Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
 
     /** The middle of the ticks for which the build is to serve. */
     private long middleTick;
@@ -69,7 +76,8 @@ final class PivotClusters {
         this.lastTick = lastTick;
         measured = 0;
         int middle = middle();
-        int[] starts = sortIntoSquares(slots, middle, workers);
+        long[] squares = squaresOf(slots, middle, workers);
+        int[] starts = sortInto(squares, slots);
         int count = starts.length - 1;
         long[] centres = new long[count];
         rows.reserve(count);
@@ -93,12 +101,21 @@ final class PivotClusters {
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
-        members.reserve(slots.length, (int) (lastTick - paths.tick()));
+        bySquare.clear();
+        members.reserve(slots.length + slots.length / MEMBERS_PER_SPARE + count, (int) (lastTick - paths.tick()));
         for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
             int square = tree.item(pivotCluster);
             levels[0].centres[pivotCluster] = centres[square];
-            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + starts[square + 1] - starts[square];
-            members.enter(firstMembers[pivotCluster], slots, starts[square], starts[square + 1], centres[square]);
+            bySquare.put(squares[starts[square]], pivotCluster);
+            int size = starts[square + 1] - starts[square];
+            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
+            members.enter(
+                    firstMembers[pivotCluster],
+                    firstMembers[pivotCluster + 1],
+                    slots,
+                    starts[square],
+                    size,
+                    centres[square]);
         }
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
@@ -120,7 +137,14 @@ final class PivotClusters {
             long off = Math.abs(Plane.x(places[i]) - x) + Math.abs(Plane.y(places[i]) - y);
             least = Math.min(least, SlotKeys.of(off + roads.chains().depth(points[i]), i));
         }
-        return points[SlotKeys.slot(least)];
+        return junctionBy(points[SlotKeys.slot(least)]);
+    }
+
+    /** The nearer end of the point's edge, if that is a junction close by. Its distances take one label, and a point's two. */
+    private long junctionBy(long point) {
+        int length = roads.graph().lengthDm(Point.edge(point));
+        long end = Point.of(Point.edge(point), 2L * Point.offset(point) <= length ? 0 : length);
+        return Math.abs(end - point) <= 1 << (SQUARE_BITS - 1) && roads.chains().depth(end) == 0 ? end : point;
     }
 
     /** The index in the loaded window that is nearest to the middle tick. */
@@ -128,27 +152,69 @@ final class PivotClusters {
         return Math.clamp(window - 1 + middleTick - paths.tick(), 0, window - 1);
     }
 
-    /** Returns where each square's slots start, and then their end. */
-    private int[] sortIntoSquares(int[] slots, int middle, Workers workers) {
+    private long[] squaresOf(int[] slots, int middle, Workers workers) {
         long[] keys = new long[slots.length];
         workers.inBatches(slots.length, SLOTS_PER_TASK, (from, to) -> {
             long[] points = new long[to - from];
             long[] places = new long[to - from];
-            Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
+            paths.points(Arrays.copyOfRange(slots, from, to), to - from, middle, points);
             roads.plane().locate(points, points.length, places);
             for (int i = 0; i < places.length; i++) {
                 keys[from + i] =
                         (long) (Plane.x(places[i]) >> SQUARE_BITS) << Integer.SIZE | Plane.y(places[i]) >> SQUARE_BITS;
             }
         });
-        RadixSort.sort(keys, slots);
+        return keys;
+    }
+
+    /** Sorts the slots by their squares. Returns where each square's slots start, and then their end. */
+    private static int[] sortInto(long[] squares, int[] slots) {
+        RadixSort.sort(squares, slots);
         IntArrayList starts = new IntArrayList();
-        for (int i = 0; i <= keys.length; i++) {
-            if (i == 0 || i == keys.length || keys[i] != keys[i - 1]) {
+        for (int i = 0; i <= squares.length; i++) {
+            if (i == 0 || i == squares.length || squares[i] != squares[i - 1]) {
                 starts.add(i);
             }
         }
         return starts.toIntArray();
+    }
+
+    /**
+     * Gives loose paths free entries in the pivot clusters that a build would have put them in, and returns those that now are members.
+     * Only once all pivot clusters have been measured.
+     */
+    IntArrayList adopt(int[] slots, Workers workers) {
+        IntArrayList entries = new IntArrayList();
+        int entry = 0;
+        for (long key : byPivotCluster(slots, workers)) {
+            int pivotCluster = (int) (key >> Integer.SIZE);
+            int end = pivotCluster < 0 ? 0 : firstMembers[pivotCluster + 1];
+            entry = members.nextFree(pivotCluster < 0 ? 0 : Math.max(entry, firstMembers[pivotCluster]), end);
+            if (entry < end) {
+                members.put(entry, (int) key);
+                entries.add(entry++);
+            }
+        }
+        int middle = middle();
+        workers.inBatches(
+                entries.size(),
+                PIVOT_CLUSTERS_PER_TASK,
+                (from, to) -> meters.lend(
+                        meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
+        measure(0, new IntArrayList(), workers, (_, _, _, _) -> {});
+        return IntArrayList.toList(entries.intStream()
+                .filter(each -> members.of(each) != Slacks.GONE)
+                .map(members::slot));
+    }
+
+    /** Each slot under the pivot cluster of its square, or under -1, in order. */
+    private long[] byPivotCluster(int[] slots, Workers workers) {
+        long[] keys = squaresOf(slots, middle(), workers);
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = (long) bySquare.getOrDefault(keys[i], -1) << Integer.SIZE | slots[i];
+        }
+        Arrays.sort(keys);
+        return keys;
     }
 
     /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */

@@ -2,6 +2,7 @@ package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
@@ -22,6 +23,9 @@ final class PackedPaths {
     /** An edge is crowded with so many in a tick, on average. With four, downtown's ordinary traffic was taken for a hotspot. */
     private static final int PATHS_AN_EDGE = 24;
 
+    /** A sample is this many times the square root of its list. */
+    private static final int SAMPLED = 3;
+
     interface Members {
         boolean surround(long point, int indexInWindow);
     }
@@ -39,10 +43,27 @@ final class PackedPaths {
         this.slots = slots;
     }
 
+    /**
+     * Whether about half of them may be on crowded edges, going by a sample. Nearly every long list that a search reads
+     * is ordinary traffic, and a pick would fetch five points of each path to find that out.
+     */
+    boolean mayFound() {
+        double share = SAMPLED / Math.sqrt(slots.length);
+        Int2IntOpenHashMap sampled = new Int2IntOpenHashMap();
+        int meetings = 0;
+        for (int slot : slots) {
+            if (HashCommon.murmurHash3(slot + (int) paths.tick()) >>> 1 < share * Integer.MAX_VALUE) {
+                meetings += sampled.addTo(Point.edge(paths.point(slot, paths.window() / 2)), 1);
+            }
+        }
+        // Half of the paths, each with that many others, would meet this often twice over.
+        return meetings >= SAMPLED * SAMPLED * PATHS_AN_EDGE / 8;
+    }
+
     /** Those that keep to crowded edges, if they are half of all and enough. Else those that keep among the members. */
     IntArrayList pick(Members members) {
         int founders = Math.max(FOUNDERS, slots.length / 2);
-        boolean founds = slots.length >= founders;
+        boolean founds = slots.length >= founders && mayFound();
         for (int sample = 0; founds && sample < SAMPLES.length; sample++) {
             for (long point : points(sample)) {
                 visits.addTo(Point.edge(point), 1);
