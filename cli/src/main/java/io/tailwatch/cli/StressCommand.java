@@ -150,11 +150,17 @@ final class StressCommand {
                             paramLabel = "TICKS",
                             defaultValue = "58",
                             description = "How much later (default: 58).")
-                    int back)
+                    int back,
+            @Option(
+                            names = "--at",
+                            paramLabel = "MS",
+                            defaultValue = "0",
+                            description = "Not before this Unix time, and then from --back ticks before it.")
+                    long atMillis)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 1_000_000);
         ClusterSettings.requireRange("--back", back, 0, 86_400);
-        run(target, Right.QUERY, new Resumes(streams, back)::run);
+        run(target, Right.QUERY, new Resumes(streams, back, atMillis)::run);
     }
 
     @Command(name = "connect", description = "Sends single positions and health checks, each on a new connection.")

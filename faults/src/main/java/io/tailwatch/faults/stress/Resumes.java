@@ -28,15 +28,20 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 
-/** Starts queries on bench's vehicles, lets them run unread, and then opens a JSON stream for each, all at once. */
-public record Resumes(int count, int ticksBack) {
+/**
+ * Starts queries on bench's vehicles, lets them run unread, and then resumes a JSON stream for each, all at once.
+ *
+ * @param notBeforeMillis Unix time, so that several processes make one crowd
+ */
+public record Resumes(int count, int ticksBack, long notBeforeMillis) {
     /** A server admits a crowd slowly. */
     private static final int HANDSHAKE_SECONDS = 120;
 
     public void run(Caller caller, TailwatchClient client, Schedule schedule, Duration duration)
             throws InterruptedException {
         long firstId = new SplittableRandom().nextLong(Long.MAX_VALUE - count);
-        long untilTick = schedule.tickAt(System.currentTimeMillis() + duration.toMillis()) + ticksBack;
+        long soonestMillis = System.currentTimeMillis() + ticksBack * schedule.tickMillis();
+        long untilTick = schedule.tickAt(Math.max(soonestMillis, notBeforeMillis) + duration.toMillis());
         List<StandingQuery> queries = new ArrayList<>();
         for (int from = 0; from < count; from += Query.MAX_PER_REQUEST) {
             queries.addAll(client.addQueries(LongStream.range(from, Math.min(count, from + Query.MAX_PER_REQUEST))
@@ -44,14 +49,15 @@ public record Resumes(int count, int ticksBack) {
                             firstId + i, Traffic.sparse(i), 10, "stress-resume", List.of(), Query.AT_ONCE, untilTick))
                     .toList()));
         }
-        long fromTick = queries.getLast().firstTick();
-        Thread.sleep(Math.max(0, (fromTick + ticksBack) * schedule.tickMillis() - System.currentTimeMillis()));
+        long fromTick = Math.max(queries.getLast().firstTick() + 1, schedule.tickAt(notBeforeMillis) - ticksBack);
+        long openMillis = Math.max(notBeforeMillis, (fromTick + ticksBack) * schedule.tickMillis());
         Vertx vertx = Vertx.vertx(new VertxOptions()
                 .setPreferNativeTransport(true)
                 .setEventLoopPoolSize(Runtime.getRuntime().availableProcessors()));
         try {
             NetClient sockets = vertx.createNetClient(socketOptions(caller.options()));
             CountDownLatch open = new CountDownLatch(queries.size());
+            Thread.sleep(Math.max(0, openMillis - System.currentTimeMillis()));
             long startNanos = System.nanoTime();
             for (StandingQuery query : queries) {
                 Reader reader = new Reader(caller, schedule, fromTick, startNanos);
@@ -115,7 +121,9 @@ public record Resumes(int count, int ticksBack) {
                                 .exceptionHandler(ended::tryFail)
                                 .closeHandler(_ -> ended.tryComplete());
                         socket.write(caller.requestText(
-                                "GET", "/v1/queries/" + query.query().id() + "/results?from=" + tick, ""));
+                                "GET",
+                                "/v1/queries/" + query.query().id() + "/results?last_event_id=" + (tick - 1),
+                                ""));
                     }));
         }
 
