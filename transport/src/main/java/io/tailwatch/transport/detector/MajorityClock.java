@@ -24,6 +24,9 @@ final class MajorityClock {
     /** Less than the tolerance, since a drift goes on while it is being found. */
     static final long DISPUTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** At each update, so about 1% of the time that passes. */
+    private static final long SLEW_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int READING_ATTEMPTS = 5;
 
@@ -106,13 +109,20 @@ final class MajorityClock {
         long before = known ? offset : firstGuess(own, median, provenSpread(clocks), learned);
         shownByClocks |= median.isWithin(TOLERANCE_NANOS);
         if (shownByClocks) {
-            offset = median.nearestTo(before);
+            offset = median.nearestTo(areTwoRightHalves(clocks) ? towardsMiddle(median, before) : before);
             known = true;
         } else if (learned.isPresent() && learned.get().isWithin(TOLERANCE_NANOS)) {
             firstLearned = known ? firstLearned : learned.get();
             offset = median.nearestTo(firstLearned.nearestTo(learned.get().nearestTo(before)));
             known = true;
         }
+    }
+
+    /** Times that stayed at both ends would dispute each other once a few clocks are lost. */
+    private static long towardsMiddle(Span median, long time) {
+        return median.isWithin(DISPUTED_NANOS / 2)
+                ? time
+                : time + Math.clamp(median.middle() - time, -SLEW_NANOS, SLEW_NANOS);
     }
 
     /** Whether the wall clocks alone show the time. */
@@ -146,7 +156,7 @@ final class MajorityClock {
         if (median.isWithin(DISPUTED_NANOS) || provenSpread < DISPUTED_NANOS / 2) {
             return own;
         }
-        return learned.map(theirs -> theirs.nearestTo(own)).orElse(median.low() + (median.high() - median.low()) / 2);
+        return learned.map(theirs -> theirs.nearestTo(own)).orElse(median.middle());
     }
 
     private void warnOfDisagreement(long own, long provenSpread) {

@@ -20,6 +20,10 @@ record Span(long low, long high) {
         return high - low <= width;
     }
 
+    long middle() {
+        return low + (high - low) / 2;
+    }
+
     long distanceTo(long value) {
         return Math.abs(nearestTo(value) - value);
     }

@@ -9,7 +9,6 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of the wall clocks differ from the other half by no more than is allowed. */
 class EvenSkewTest {
@@ -26,9 +25,6 @@ class EvenSkewTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/clocks/allowed-skew-and-a-lost-zone.md",
-            withExceptions = AssertionError.class)
     void sixServersOutliveAZone() {
         var cluster = afterACut(6, 220, (from, to) -> Math.abs(from - to) == 3 && from % 3 != 2);
 
