@@ -62,6 +62,12 @@ no result after the 15 s needs the lost ticks. The test of that case now has a w
 
 One wrong guess showed on real servers. An old layout counted as a lost generation, so just after a restart an export of its ticks was told to go on without them. It now waits 30 s first.
 
+## When it begins
+
+At first the count of servers that were up had to stand for a minute, on one control leader. So a cluster with a stall every minute [never began](runs/check-of-teams-and-resharding.md).
+The minute is there because servers are added one by one. So it now runs from the last change of members, and on every server. One that has stalled or is warming up puts the copy off only while that lasts, and one that has been away for a minute is not counted.
+`ReshardingTest.stallsThatComeAgainAndAgainDoNotPutItOff` pauses a server every 15 s.
+
 ## Limits
 
 - An export has as many streams as the cluster had shards at its founding. A lost shard makes each stream that overlaps it away, and the other shards' positions in it are then only a part.

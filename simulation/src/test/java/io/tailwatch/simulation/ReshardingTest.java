@@ -93,6 +93,20 @@ class ReshardingTest {
         }));
     }
 
+    @Test
+    void stallsThatComeAgainAndAgainDoNotPutItOff() {
+        Simulation.pass(new Scenario(1, 3, 2, 3, false, 10, (crew, injector) -> {
+            grow(crew, injector);
+            grow(crew, injector);
+            for (int stall = 0; stall < 6; stall++) {
+                crew.world.run(15_000);
+                injector.inject(Fault.PAUSE, crew.cluster.server(stall % 5), 1000);
+            }
+
+            assertThat(crew.cluster.layouts().nextShard()).isEqualTo(2 + 5);
+        }));
+    }
+
     private static void grow(Crew crew, Injector injector) {
         crew.world.run(5000);
         injector.inject(Fault.ADD_SERVER, 0);

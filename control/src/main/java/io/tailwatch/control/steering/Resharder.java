@@ -79,9 +79,11 @@ public final class Resharder {
     private final Window window;
     private @Nullable Survey survey;
     private boolean isCommitting;
-    private int servers;
+    private List<Integer> members = List.of();
+    /** On every server, so that no election begins the wait again. */
+    private long membersSinceNanos;
 
-    /** Since when this server has led and had no reason to wait longer. */
+    /** Since when this server has led, and the last copies have been due. */
     private long waitsSinceNanos;
 
     public Resharder(Parts parts) {
@@ -92,6 +94,7 @@ public final class Resharder {
 
     /** A few times a second. */
     public void review() {
+        noteMembers(parts.state.get());
         if (parts.clock.manual() || !parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
             endSurvey();
             restartWait();
@@ -103,11 +106,24 @@ public final class Resharder {
         }
     }
 
+    private void noteMembers(ClusterState state) {
+        List<Integer> staying = state.membership().members().stream()
+                .filter(member -> !member.joining())
+                .map(Member::id)
+                .filter(server -> !state.membership().retiring().contains(server))
+                .toList();
+        if (!staying.equals(members)) {
+            members = staying;
+            membersSinceNanos = parts.nanos.getAsLong();
+        }
+    }
+
     private Optional<Command> next(ClusterState state) {
         Layouts layouts = state.generations().layouts(parts.config.shards());
         Layout newest = layouts.newest();
         if (!newest.isCopying()) {
             endSurvey();
+            restartWait();
             return layouts.kept().size() == 1 ? begin(state, layouts) : Optional.empty();
         }
         if (newest.hasFirstTick()) {
@@ -126,21 +142,16 @@ public final class Resharder {
     }
 
     private Optional<Command> begin(ClusterState state, Layouts layouts) {
-        List<Integer> up = serversUp(state);
+        List<Integer> up = serversUp();
         int count = ShardCount.forServers(
                 Math.max(1, up.size()), parts.liveness.memberList().shardReplicas(parts.config));
-        boolean isDue = up.size() == servers
-                && ShardCount.isMuchMore(up.size(), parts.config.members().size())
+        boolean isDue = ShardCount.isMuchMore(up.size(), parts.config.members().size())
                 && ShardCount.isMuchMore(count, layouts.newest().count())
                 && layouts.hasNumbersFor(count)
                 && state.tenure().isSteady();
-        servers = up.size();
-        if (!isDue) {
-            restartWait();
-            return Optional.empty();
-        }
         Duration pause = CALM.multipliedBy(1L << Math.min(layouts.abandoned(), MOST_DOUBLINGS));
-        if (!hasWaited(CALM)
+        if (!isDue
+                || !isCalm()
                 || state.fixedThrough() - layouts.changedAtTick() < ticksIn(pause)
                 || !isWell(state, layouts, up)
                 || !parts.hasRoom.test(count)) {
@@ -154,13 +165,17 @@ public final class Resharder {
         return Optional.of(new Command.BeginResharding(parts.config.shards(), layouts.nextShard(), founders));
     }
 
-    private List<Integer> serversUp(ClusterState state) {
-        return state.membership().members().stream()
-                .filter(member -> !member.joining())
-                .map(Member::id)
-                .filter(server -> parts.liveness.isUp(server)
-                        && !state.membership().retiring().contains(server))
-                .toList();
+    private List<Integer> serversUp() {
+        return members.stream().filter(parts.liveness::isUp).toList();
+    }
+
+    /** A server that has stalled or is starting puts the copy off only while that lasts. One that stays away is not counted. */
+    private boolean isCalm() {
+        return parts.nanos.getAsLong() - membersSinceNanos >= CALM.toNanos()
+                && members.stream()
+                        .allMatch(server -> parts.liveness.isUp(server)
+                                ? WarmUpStatus.of(parts.liveness, server) == WarmUpStatus.WARM
+                                : parts.liveness.awayMillis(server) >= CALM.toMillis());
     }
 
     private boolean isWell(ClusterState state, Layouts layouts, List<Integer> up) {
@@ -191,7 +206,7 @@ public final class Resharder {
         if (!state.generations().isCopiedUnbroken()) {
             return Optional.of("one of them was lost");
         }
-        if (!haveDisks(serversUp(state))) {
+        if (!haveDisks(serversUp())) {
             return Optional.of("a server has too little free disk for the new ones");
         }
         boolean isStuck = survey != null
