@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -62,6 +63,7 @@ class MembershipSeedsTest {
     private static final int SHARDS = 2;
     private static final int ENTRY_BYTES = 2000;
     private static final int LONGEST_STEP_MILLIS = 600;
+    private static final Duration SEVERAL_ELECTIONS = Duration.ofSeconds(4);
 
     @TempDir
     Path folder;
@@ -90,6 +92,7 @@ class MembershipSeedsTest {
             try {
                 for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
                     play.round();
+                    play.rollBackBesideLaggards((seed + round) % 2 == 0);
                 }
             } catch (AssertionError broken) {
                 throw new AssertionError("seed %d, after %s: %s".formatted(seed, play.steps, play.views()), broken);
@@ -137,13 +140,53 @@ class MembershipSeedsTest {
                     LockSupport.parkNanos(Duration.ofMillis(random.nextInt(LONGEST_STEP_MILLIS))
                             .toNanos());
                 }
-                while (!cures.isEmpty()) {
-                    cures.removeFirst().run();
-                }
+                cureAll();
             } finally {
                 writes = false;
             }
             settle();
+        }
+
+        /**
+         * A bare majority holds the newest entries, and one of it forgets them. With those that lag it is then a majority, and
+         * only its fence keeps it from electing one of them.
+         *
+         * @param holdersAnswer whether the rest of that majority is there to give it a fence
+         */
+        void rollBackBesideLaggards(boolean holdersAnswer) throws IOException {
+            int leader = cluster.leader(SHARD);
+            List<Integer> followers = cluster.get(leader).voters(SHARD).stream()
+                    .filter(voter -> voter != leader)
+                    .toList();
+            List<Integer> laggards = followers.subList(0, followers.size() / 2);
+            int forgetful = followers.getLast();
+            List<Integer> holders = Stream.concat(Stream.of(leader), followers.stream())
+                    .filter(voter -> voter != forgetful && !laggards.contains(voter))
+                    .toList();
+            steps.add("ROLLED_BACK_DISK %d beside %s, and %s hold more".formatted(forgetful, laggards, holders));
+            Path snapshot = cluster.snapshot(forgetful);
+            cluster.refuse((to, request) -> laggards.contains(to)
+                    && Messenger.kind(request) == Messenger.Kind.APPEND
+                    && Messenger.group(request) == SHARD);
+            cluster.commit(SHARD, 3, ENTRY_BYTES);
+            cluster.gag(holders);
+            cluster.stop(forgetful);
+            if (!holdersAnswer) {
+                holders.forEach(this::crash);
+            }
+            cluster.rollBack(forgetful, snapshot);
+            cluster.start(forgetful);
+            cluster.refuse((_, _) -> false);
+            LockSupport.parkNanos(SEVERAL_ELECTIONS.toNanos());
+            cluster.gag(List.of());
+            cureAll();
+            settle();
+        }
+
+        private void cureAll() throws IOException {
+            while (!cures.isEmpty()) {
+                cures.removeFirst().run();
+            }
         }
 
         private void write(int group) {

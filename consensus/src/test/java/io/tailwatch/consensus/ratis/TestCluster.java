@@ -71,6 +71,7 @@ final class TestCluster implements AutoCloseable {
     private boolean stamped;
     private volatile Runnable beforeOpening = () -> {};
     private volatile Set<Integer> deaf = Set.of();
+    private volatile Set<Integer> gagged = Set.of();
     private volatile Map<Integer, CompletableFuture<Void>> delayed = Map.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
     private volatile BiPredicate<Integer, byte[]> refused = (_, _) -> false;
@@ -330,6 +331,11 @@ final class TestCluster implements AutoCloseable {
         deaf = Set.of(servers);
     }
 
+    /** From now on just these servers can neither lead nor stand. They still answer, and so vouch for others' disks. */
+    void gag(Collection<Integer> servers) {
+        gagged = Set.copyOf(servers);
+    }
+
     /** Loses the requests to a server that match. */
     void lose(BiPredicate<Integer, byte[]> toServerAndRequest) {
         lost = toServerAndRequest;
@@ -430,7 +436,9 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
-            if (refused.test(server, request)) {
+            boolean isGagged = gagged.contains(self())
+                    && Set.of(Messenger.Kind.APPEND, Messenger.Kind.VOTE).contains(Messenger.kind(request));
+            if (isGagged || refused.test(server, request)) {
                 return CompletableFuture.completedFuture(Messenger.REFUSED);
             }
             return muted.contains(server)
