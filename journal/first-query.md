@@ -7,7 +7,7 @@ The table kept that for 120 ticks in a busy cluster. [Two forms stayed open](bug
 
 | A change with no version | Is refused with 428 if |
 | --- | --- |
-| An addition | The id has a row, or its feed was ended. Stating a query that stands changes nothing, and succeeds. |
+| An addition | The id has a row, or its feed was ended. Stating a query that stands succeeds, [if it is the first](bugs/queries/refused-addition-blocked-an-end.md). |
 | The end of an id | Its query is not the first, or an end came before that query began |
 | The end of a feed | It would end such a query, or one that was added after an earlier end of the feed |
 

@@ -27,11 +27,12 @@ final class FirstQueryRule {
         }
     }
 
-    static void checkEnd(Draft draft, long id) {
+    /** Of a query that is to be ended, or stated again. */
+    static void checkNewest(Draft draft, long id) {
         if (draft.queries.newest(id) != null && !isFirst(draft, id)) {
             throw refusal(
                     "the id %d may have been used before, so this may mean another query".formatted(id),
-                    "added_version");
+                    "added_version or unchanged_since");
         }
     }
 

@@ -47,6 +47,8 @@ final class VersionedChange {
         Collection<Query> fresh = notStanding(command, wanted);
         if (mustBeFirst) {
             fresh.forEach(query -> FirstQueryRule.checkAddition(draft, query));
+            // To state a query again counts as a change, and would turn away its owner's next.
+            wanted.forEach(query -> FirstQueryRule.checkNewest(draft, query.id()));
         }
         Map<String, Boolean> feedEnds = new HashMap<>();
         for (Query query : fresh) {
@@ -242,7 +244,7 @@ final class VersionedChange {
             return CommandReply.ended(draft.version, earlier(id, addedVersion));
         }
         if (isPlain && addedVersion == null) {
-            FirstQueryRule.checkEnd(draft, id);
+            FirstQueryRule.checkNewest(draft, id);
         }
         if (query != null && !query.deleted()) {
             if (draft.changedSince(id, since)) {

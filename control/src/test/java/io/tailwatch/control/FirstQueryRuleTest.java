@@ -118,9 +118,20 @@ class FirstQueryRuleTest {
         assertThat(refusesToAdd(SECOND)).isTrue();
         add(SECOND);
 
-        assertThat(judged().addPlain(tick, SECOND).refusal()).isNull();
         assertThat(refusesToEnd(7)).isTrue();
         assertThat(refusesToEndTheFeed()).isTrue();
+    }
+
+    @Test
+    void aLateCopyOfAnAdditionThatWasRefusedDoesNotTurnAwayTheNextEnd() {
+        add(FIRST);
+        end(7);
+        add(SECOND);
+        AppliedLog at = judged();
+        Command end = at.ending(tick, 7);
+
+        assertThat(at.addPlain(tick, SECOND).refusal()).isEqualTo(Kind.NEEDS_VERSION);
+        assertThat(at.apply(end).refusal()).isNull();
     }
 
     @Test
