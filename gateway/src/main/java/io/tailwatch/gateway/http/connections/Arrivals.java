@@ -13,27 +13,27 @@ import java.util.SequencedMap;
  * Connections that wait for their handshake, before which nothing tells a sender from a subscriber. Addresses take
  * turns, and the newest connection goes first. So a crowd that is already waiting holds up nobody who comes later.
  */
-final class Arrivals {
+final class Arrivals<T> {
     /** The last address is next, and so is its last connection. */
-    private final SequencedMap<InetAddress, Deque<Channel>> byAddress = new LinkedHashMap<>();
+    private final SequencedMap<InetAddress, Deque<T>> byAddress = new LinkedHashMap<>();
 
-    void add(Channel connection) {
+    void add(Channel connection, T waiter) {
         InetAddress address = connection.remoteAddress() instanceof InetSocketAddress from
                 ? from.getAddress()
                 : InetAddress.getLoopbackAddress();
-        byAddress.computeIfAbsent(address, _ -> new ArrayDeque<>(1)).addLast(connection);
+        byAddress.computeIfAbsent(address, _ -> new ArrayDeque<>(1)).addLast(waiter);
     }
 
     boolean isEmpty() {
         return byAddress.isEmpty();
     }
 
-    Channel take() {
-        Map.Entry<InetAddress, Deque<Channel>> next = byAddress.pollLastEntry();
-        Channel connection = next.getValue().removeLast();
+    T take() {
+        Map.Entry<InetAddress, Deque<T>> next = byAddress.pollLastEntry();
+        T waiter = next.getValue().removeLast();
         if (!next.getValue().isEmpty()) {
             byAddress.putFirst(next.getKey(), next.getValue());
         }
-        return connection;
+        return waiter;
     }
 }

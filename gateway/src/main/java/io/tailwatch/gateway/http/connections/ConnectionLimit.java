@@ -5,16 +5,20 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import io.tailwatch.model.BadInputException;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors and the heap that the log and the
- * other servers need. It also gives the event loops only a few new connections in each of their turns, so that a crowd's handshakes
- * go as fast as they can and yet hold up no open connection for long.
+ * other servers need. It also gives the event loops only a few new connections in each of their turns, and has their handshakes
+ * take {@link HandshakeTurns turns}, so that a crowd holds up no open connection for long.
  */
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
@@ -27,8 +31,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
     private static final int HEAP_PER_CONNECTION_BYTE = 16;
 
-    // Either takes an event loop about 10 ms.
-    private static final int HANDSHAKES_IN_A_TURN = 32;
+    // Either takes an event loop a few milliseconds.
+    private static final int SECURE_IN_A_TURN = 32;
     private static final int PLAIN_IN_A_TURN = 256;
 
     /** At the limit, idle connections are closed until there is room for so many. */
@@ -37,19 +41,25 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int REST_MILLIS = 2;
 
     private final int max;
+    private final boolean tls;
     private final IdleConnections idle;
+    private final BooleanSupplier yields;
+    private final Map<EventExecutor, HandshakeTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger closing = new AtomicInteger();
     private volatile @Nullable Channel socket;
 
     // Only the listener's thread uses these.
-    private final Arrivals arrivals = new Arrivals();
+    private final Arrivals<Channel> arrivals = new Arrivals<>();
     private int mayAdmit;
 
-    public ConnectionLimit(int max, int eventLoops, boolean tls, IdleConnections idle) {
+    /** @param yields whether handshakes should leave the cores to other work just now. It is asked on the event loops. */
+    public ConnectionLimit(int max, int eventLoops, boolean tls, IdleConnections idle, BooleanSupplier yields) {
+        this.tls = tls;
+        this.yields = yields;
         this.max = max;
         this.idle = idle;
-        mayAdmit = eventLoops * (tls ? HANDSHAKES_IN_A_TURN : PLAIN_IN_A_TURN);
+        mayAdmit = eventLoops * (tls ? SECURE_IN_A_TURN : PLAIN_IN_A_TURN);
     }
 
     /** The most connections that this process can afford. */
@@ -86,7 +96,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext listener, Object accepted) {
-        arrivals.add((Channel) accepted);
+        arrivals.add((Channel) accepted, (Channel) accepted);
         if (open.incrementAndGet() >= max && listener.channel().config().isAutoRead()) {
             makeRoom(listener);
         }
@@ -113,6 +123,9 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
             Channel connection = arrivals.take();
             // Before its event loop has it, which may read its request at once.
             idle.add(connection);
+            if (tls) {
+                connection.pipeline().addFirst(new HandshakeTurns.Held(this::turnsOf));
+            }
             listener.fireChannelRead(connection);
             // Only now has it the event loop on which a listener runs.
             connection.closeFuture().addListener(_ -> {
@@ -126,6 +139,10 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
                         admit(listener);
                     }));
         }
+    }
+
+    private HandshakeTurns turnsOf(EventExecutor loop) {
+        return turns.computeIfAbsent(loop, _ -> new HandshakeTurns(loop, System::nanoTime, yields));
     }
 
     /** A task that a loop schedules for itself waits for the loop's next look at its sockets. */

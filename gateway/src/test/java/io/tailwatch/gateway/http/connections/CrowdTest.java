@@ -33,12 +33,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrowdTest {
     @Test
     void aCrowdThatWaitsForItsHandshakesHoldsUpNoLaterConnectionFromAnyAddress() {
-        Arrivals arrivals = new Arrivals();
+        Arrivals<Channel> arrivals = new Arrivals<>();
         Channel earlierFromElsewhere = from("10.0.0.2");
-        arrivals.add(earlierFromElsewhere);
-        Stream.generate(() -> from("10.0.0.1")).limit(100).forEach(arrivals::add);
+        arrivals.add(earlierFromElsewhere, earlierFromElsewhere);
+        Stream.generate(() -> from("10.0.0.1")).limit(100).forEach(each -> arrivals.add(each, each));
         Channel laterThroughTheSameProxy = from("10.0.0.1");
-        arrivals.add(laterThroughTheSameProxy);
+        arrivals.add(laterThroughTheSameProxy, laterThroughTheSameProxy);
         assertThat(arrivals.take()).isSameAs(laterThroughTheSameProxy);
         assertThat(arrivals.take()).isSameAs(earlierFromElsewhere);
     }
@@ -83,7 +83,7 @@ class CrowdTest {
                         .writeInbound(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
             }
         };
-        new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle), quickEventLoop)
+        new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle, () -> false), quickEventLoop)
                 .writeInbound(new EmbeddedChannel(new OneAtATime(RequestMemory.ofThisProcess(), idle)));
 
         nanos.set(Duration.ofMinutes(1).toNanos());
