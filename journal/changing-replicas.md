@@ -54,7 +54,9 @@ Five were to become the default if they cost no more than a tenth of the capacit
 | `UnfinishedSwapTest` | Now also a joiner that is given up, and a swap that ends before the placement is known again | |
 | `MembersTest` | The command, a restart, backups and a standby | |
 
-A power cut in these keeps the page cache. `MembershipSeedsTest` is weak on the proof of disks: with a `Fence` that forbids nothing, 15 seeds of three rounds still passed. It needs a step that empties a disk beside followers that lag.
+A power cut in these keeps the page cache. `MembershipSeedsTest` was weak on the proof of disks: with a `Fence` that forbids nothing, 15 seeds of three rounds still passed, since random faults seldom leave an entry on a bare majority.
+Each round now ends by rolling back a disk beside followers that lag, while the other holders are down or cannot stand. Both usual seeds then failed under each of three planted bugs:
+a fence that forbids nothing, one that admits a candidate with a shorter log, and one that is given on too few answers.
 
 With five replicas the fault test is stricter: no fault may cost a generation, and only three absent servers excuse a result that a resume lacks.
 `tailwatch faults --seed 3` with the faults below broke no promise, on six cores with 5,000 vehicles. Lost servers fell silent, and stayed away for about 40 s. One run:
@@ -67,4 +69,4 @@ With five replicas the fault test is stricter: no fault may cost a generation, a
 | `pause-then-lost` | 1 | 0 | 0.5 |
 | `power-cut-one-lost` | 10 | 11 | 3.9 |
 
-So two losses still cost more than the one tick that was the goal. We did not find out how much of that is the test's own clients, which wait for the silent servers. Two earlier runs with absences of a few seconds passed too, with at most 2 stale ticks for two losses.
+So two losses still cost more than the one tick that was the goal. [Much of that was the test's own clients](two-losses.md), and the rest has been cut. Two earlier runs with absences of a few seconds passed too, with at most 2 stale ticks for two losses.

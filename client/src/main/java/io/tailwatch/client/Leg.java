@@ -33,6 +33,8 @@ final class Leg implements Runnable {
     long heardMillis;
     boolean queuing = true;
 
+    volatile boolean isAnswered;
+
     private final Router router;
     private final Subscription subscription;
     private volatile boolean dropped;
@@ -103,6 +105,7 @@ final class Leg implements Runnable {
             return Reply.noTurn(endpoint.url);
         }
         try (StreamConnection connection = ask()) {
+            isAnswered = true;
             Reply reply = router.judgeTrust(endpoint, subscription.answered(this, connection), credential);
             if (reply.status() != 200) {
                 return reply;

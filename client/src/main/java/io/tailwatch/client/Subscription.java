@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A stream of results that outlives any one server.
  *
  * <p>A connection is a <i>leg</i>. When the newest falls silent, or a feed's event is overdue, a second is opened on
- * another server from the same tick. The first to bring an event wins and the other is dropped unread, so no tick can
+ * another server from the same tick, and for a feed a third if that one does not answer. The first to bring an event wins and the other is dropped unread, so no tick can
  * come twice and a false alarm delays nothing. To change to another token, a <i>successor</i> is opened beside
  * them, and replaces them as soon as its server has agreed to it.
  *
@@ -66,6 +66,9 @@ public final class Subscription implements AutoCloseable {
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long tickMillis;
     private long overdueAtMillis = Long.MAX_VALUE;
+    /** When a feed's second leg should have had its answer. */
+    private long answerDueMillis = Long.MAX_VALUE;
+
     private Backoff backoff;
     private @Nullable Reply lastFailure;
     private boolean hasBeenAgreedTo;
@@ -193,8 +196,17 @@ public final class Subscription implements AutoCloseable {
             // A cut-off server sends keep-alives until it notices, which takes longer than a deadline allows.
             overdueAtMillis = Long.MAX_VALUE;
             router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
+        } else if (now >= answerDueMillis) {
+            // The second server may have been lost with the first. To wait for its silence too would take until the
+            // deadline.
+            answerDueMillis = Long.MAX_VALUE;
+            if (legs.size() == MAX_LEGS && !newest().isAnswered) {
+                router.healthy(nextTick(), endpointsInUse())
+                        .ifPresent(other -> legs.add(startLeg(other, router.http.credential(), now)));
+            }
         }
-        return Math.min(newest().heardMillis + toleratedSilenceMillis(), overdueAtMillis) - now;
+        long dueMillis = Math.min(overdueAtMillis, answerDueMillis);
+        return Math.min(newest().heardMillis + toleratedSilenceMillis(), dueMillis) - now;
     }
 
     /** A lone address may be a proxy that queues new streams, and each further leg lengthens its queue. */
@@ -217,7 +229,8 @@ public final class Subscription implements AutoCloseable {
     }
 
     private void open(Endpoint endpoint, long now) {
-        if (legs.size() == MAX_LEGS) {
+        answerDueMillis = query == null && legs.size() == 1 ? now + keepAliveMillis : Long.MAX_VALUE;
+        while (legs.size() >= MAX_LEGS) {
             legs.remove(MAX_LEGS - 1).drop();
         }
         legs.add(startLeg(endpoint, router.http.credential(), now));

@@ -104,6 +104,28 @@ class SubscriptionTest {
         assertThat(named).containsExactly("null", "3", "4");
     }
 
+    /** The second may be lost too, or only slow. */
+    @Test
+    void aFeedAsksAThirdServerWhileItStillWaitsForTheSecond() throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        CountDownLatch thirdIsAsked = new CountDownLatch(3);
+        FakeServer.Script onlyTheSecondAnswers = (number, exchange) -> {
+            boolean isSecond = asked.incrementAndGet() == 2;
+            thirdIsAsked.countDown();
+            if (isSecond) {
+                thirdIsAsked.await();
+                write(exchange, event(0, 0, false));
+            }
+            Thread.sleep(Long.MAX_VALUE);
+        };
+        try (FakeServer one = new FakeServer(onlyTheSecondAnswers);
+                FakeServer two = new FakeServer(onlyTheSecondAnswers);
+                FakeServer three = new FakeServer(onlyTheSecondAnswers)) {
+            assertThat(follow(options(one, two, three).withPatience(Duration.ofSeconds(2)), 0, 0))
+                    .hasSize(1);
+        }
+    }
+
     @Test
     void dropsWhatAPausedServerSendsOnceAnotherHasTakenOver() throws IOException {
         CountDownLatch takenOver = new CountDownLatch(1);

@@ -42,7 +42,7 @@ public final class SimulatedPeers implements Peers, NoteLinks {
             Jvm jvm,
             Wires wires,
             Map<Integer, SimulatedPeers> everyone,
-            boolean needsTime,
+            ClusterConfig config,
             MemberList members,
             Consumer<MemberList> save) {
         this.jvm = jvm;
@@ -51,8 +51,11 @@ public final class SimulatedPeers implements Peers, NoteLinks {
         world = jvm.world;
         thread = jvm.newLoop("network");
         handlers = new Handlers(self());
-        detector =
-                FailureDetector.start(jvm, thread, new FailureDetector.Setup(self(), needsTime, members, save, this));
+        detector = FailureDetector.start(
+                jvm,
+                thread,
+                new FailureDetector.Setup(
+                        self(), !config.schedule().manual(), config.shardReplicas(), members, save, this));
         everyone.put(self(), this);
         thread.every(Duration.ofMillis(50), this::expire);
         jvm.onEnd(() -> everyone.values().forEach(other -> other.reset(other.lines.get(self()))));

@@ -7,10 +7,12 @@ import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Drain;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ final class LeaderElection {
     private final RepeatedFailure failures;
     private final Supplier<List<Integer>> preferred;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+    private Runnable reviewSurvey = () -> {};
 
     LeaderElection(
             LocalServer local,
@@ -44,6 +47,7 @@ final class LeaderElection {
     }
 
     void tend(Replica replica) {
+        reviewSurvey.run();
         if (asking.isDone() && keeper.missesLeader(replica) && keeper.gate().mayStand(replica)) {
             int leader = replica.leader().orElse(-1);
             long term = replica.info().getCurrentTerm();
@@ -51,10 +55,31 @@ final class LeaderElection {
                     .filter(voter -> voter != leader && local.liveness().isUp(voter))
                     .toList();
             asking = Futures.after(
-                    local.messenger().survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class),
+                    survey(replica, others),
                     thread,
                     (statuses, _) -> failures.watch(() -> standIfChosen(replica, term, statuses)));
         }
+    }
+
+    /** A voter that fell silent with the leader is not waited for, once the rest are enough. */
+    private CompletableFuture<Map<Integer, ReplicaStatus>> survey(Replica replica, List<Integer> voters) {
+        var answers = new ConcurrentHashMap<Integer, ReplicaStatus>();
+        var enough = new CompletableFuture<Map<Integer, ReplicaStatus>>();
+        Runnable review = () -> {
+            if (!enough.isDone()
+                    && voters.stream()
+                            .allMatch(voter -> answers.containsKey(voter)
+                                    || voter == local.self()
+                                    || local.liveness().isQuiet(voter))
+                    && replica.isMajority(voter -> voter == local.self() || answers.containsKey(voter))) {
+                enough.complete(new HashMap<>(answers));
+            }
+        };
+        reviewSurvey = review;
+        Futures.ifSucceeds(
+                local.messenger().survey(voters, Messenger.Kind.STATUS, group, ReplicaStatus.class, answers, review),
+                enough::complete);
+        return enough;
     }
 
     private void standIfChosen(Replica replica, long term, Map<Integer, ReplicaStatus> statuses) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -108,12 +109,23 @@ final class Messenger {
 
     /** Asks several servers at once. Those that refuse or do not answer in time are left out. */
     <T> CompletableFuture<Map<Integer, T>> survey(Collection<Integer> servers, Kind kind, int group, Class<T> type) {
-        Map<Integer, T> answers = new ConcurrentHashMap<>();
+        return survey(servers, kind, group, type, new ConcurrentHashMap<>(), () -> {});
+    }
+
+    /** The same, for one who may not need them all. The listener is run on any thread, when an answer has been added. */
+    <T> CompletableFuture<Map<Integer, T>> survey(
+            Collection<Integer> servers,
+            Kind kind,
+            int group,
+            Class<T> type,
+            ConcurrentMap<Integer, T> answers,
+            Runnable onAnswer) {
         CompletableFuture<?>[] calls = servers.stream()
                 .filter(server -> server != peers.self())
                 .map(server -> Futures.after(send(server, kind, group, new byte[0]), (reply, failure) -> {
                     if (failure == null && reply.length > 0) {
                         answers.put(server, Json.read(reply, type));
+                        onAnswer.run();
                     }
                 }))
                 .toArray(CompletableFuture<?>[]::new);

@@ -27,7 +27,8 @@ final class TeamRule {
 
     private static final Limits TO_STAY = new Limits(0.75, 0.8);
 
-    private static final int MOST_TEAMS = 3;
+    /** Only tests and benchmarks lower it, so that a light load meets faults as a full cluster does. See journal/two-losses.md. */
+    private static final int MOST_TEAMS = Math.clamp(Integer.getInteger("tailwatch.teams", 3), 1, 3);
 
     /** A team outlives one of its servers. So three servers are one team. */
     private static final int LEAST_SERVERS = 2;

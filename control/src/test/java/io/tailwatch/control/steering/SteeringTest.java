@@ -113,6 +113,19 @@ class SteeringTest {
     }
 
     @Test
+    void oneThatIsLostAMomentAfterAnotherInheritsNothing() {
+        SteeredCluster five = new SteeredCluster(5);
+        five.advance(3000);
+        five.network.stalled.add(3);
+        five.advance(150);
+        five.network.stalled.add(4);
+        five.advance(220);
+
+        assertThat(five.clusterState().latestPlan().orElseThrow().map().servers())
+                .containsExactly(0, 1, 2);
+    }
+
+    @Test
     void aNewLeaderCountsThatMomentFromTheLossAndNotFromItsElection() {
         cluster.advance(3000);
         cluster.groups.leads = false;

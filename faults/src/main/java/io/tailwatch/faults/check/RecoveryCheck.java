@@ -11,18 +11,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Promise 4, second half: the cluster catches up by itself. Also measures what each fault cost. */
 final class RecoveryCheck {
-    private static final String ROW = "%-46s %10s %6s %6s %9s %8s %8s %5s %9s";
+    private static final String ROW = "%-46s %10s %6s %6s %9s %8s %8s %5s %9s %6s";
 
     private final HistoryEvidence evidence;
     private final NavigableMap<Long, PositionCheck.Tick> positions;
     private final CheckFindings findings;
     private final Schedule schedule;
     private final NavigableMap<Long, Long> mapByTick = new TreeMap<>();
+    private final NavigableMap<Long, Integer> teamsByMs = new TreeMap<>();
     /** By tick, then by server. */
     private final NavigableMap<Long, Map<Integer, Long>> migrated = new TreeMap<>();
 
@@ -38,7 +40,9 @@ final class RecoveryCheck {
     }
 
     private void readStatus(Event.Exchange exchange) {
-        for (JsonNode tick : RecordedReplies.json(exchange).path("ticks")) {
+        JsonNode status = RecordedReplies.json(exchange);
+        teamsByMs.put(exchange.repliedMs(), status.path("teams").path("servers").size());
+        for (JsonNode tick : status.path("ticks")) {
             long number = tick.path("tick").asLong();
             mapByTick.merge(number, tick.path("map").asLong(), Math::max);
             migrated.computeIfAbsent(number, _ -> new HashMap<>())
@@ -48,7 +52,7 @@ final class RecoveryCheck {
 
     void run() {
         findings.addRow(ROW.formatted(
-                "fault", "at tick", "for s", "stale", "well in s", "retried", "refused", "maps", "migrated"));
+                "fault", "at tick", "for s", "stale", "well in s", "retried", "refused", "maps", "migrated", "teams"));
         List<Fault> faults = evidence.all(Fault.class);
         for (int i = 0; i < faults.size(); i++) {
             // A fault can still hit the two ticks before its own, whose deadlines have not passed.
@@ -100,7 +104,10 @@ final class RecoveryCheck {
                 migrated.subMap(firstTick, endTick).values().stream()
                         .flatMap(byServer -> byServer.values().stream())
                         .mapToLong(Long::longValue)
-                        .sum()));
+                        .sum(),
+                Optional.ofNullable(teamsByMs.floorEntry(fault.fromMs()))
+                        .map(Map.Entry::getValue)
+                        .orElse(1)));
     }
 
     /** The most ticks that any one query had marked stale, or got after the deadline, at a measured subscriber. */

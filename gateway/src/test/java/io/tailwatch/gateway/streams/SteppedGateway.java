@@ -195,8 +195,8 @@ final class SteppedGateway {
             stores.add(newStore(region));
         }
         Loop loop = time.newLoop("streams");
-        ResultCollector collector =
-                new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add, _ -> teams);
+        ResultCollector collector = new ResultCollector(
+                loop, schedule, gateway, cluster, () -> published, rewound::add, _ -> teams, () -> 1);
         streams = new Streams(
                 platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);

@@ -25,7 +25,7 @@ final class RollCall {
     /** For several servers that answer heartbeats and no requests. The failure detector finds any others sooner. */
     static final long PATIENCE_MILLIS = 2000;
 
-    /** For the last server to answer, whose results are on another too, or for several that all the others miss. */
+    /** For the last servers to answer, whose results are on another too, or for more that all the others miss. */
     private static final long GRACE_MILLIS = 250;
 
     /** No stream is held for longer by servers that have stalled. */
@@ -41,13 +41,15 @@ final class RollCall {
     private final List<TickResults> ticks;
     private final TickResults first;
     private final long startMillis;
+    private final int backupHolders;
 
     /** By server, its reply at a time when nothing more was to come. */
     private final Map<Integer, ResultReply.Summary> answers = new TreeMap<>();
 
     private long heardMostMillis = NEVER;
 
-    RollCall(Schedule schedule, Liveness liveness, List<TickResults> ticks, long startMillis) {
+    RollCall(Schedule schedule, Liveness liveness, List<TickResults> ticks, long startMillis, int backupHolders) {
+        this.backupHolders = backupHolders;
         this.schedule = schedule;
         this.liveness = liveness;
         this.ticks = ticks;
@@ -81,7 +83,7 @@ final class RollCall {
     /** Those that have answered, and did not then miss all the servers that this one misses now. They are asked whether they do too. */
     List<Integer> outdated() {
         Set<Integer> missed = heardMostMillis == NEVER ? Set.of() : ResultStore.missedServers(liveness);
-        return missed.size() > 1 ? whoDidNotMiss(List.copyOf(missed)) : List.of();
+        return missed.size() > backupHolders ? whoDidNotMiss(List.copyOf(missed)) : List.of();
     }
 
     /** The first tick after the wanted ones for which any that has answered has results. */
@@ -117,7 +119,7 @@ final class RollCall {
     }
 
     private boolean awaitsStalled(List<Integer> unheard, long now) {
-        var stalled = new StalledHolders(liveness, unheard);
+        var stalled = new StalledHolders(liveness, unheard, backupHolders);
         return ticks.stream()
                 .anyMatch(tick -> !tick.isFull()
                         && stalled.mayHave(
@@ -128,11 +130,16 @@ final class RollCall {
     /** A server that has just started only suspects those that it has not met. */
     private boolean areLost(List<Integer> unheard, long now) {
         return unheard.stream().allMatch(server -> liveness.verdict(server) == Liveness.Verdict.LOST)
-                && (unheard.size() <= 1 || now - heardMostMillis >= PATIENCE_MILLIS || allMiss(unheard));
+                && (holdNothingAlone(unheard) || now - heardMostMillis >= PATIENCE_MILLIS || allMiss(unheard));
+    }
+
+    /** Whatever a subscriber has had of so few servers is on another too. */
+    private boolean holdNothingAlone(List<Integer> servers) {
+        return servers.size() <= backupHolders;
     }
 
     /**
-     * Several may hold both copies of a result, so this server's own word is not enough. Its links come back one by one after a
+     * More may hold all copies of a result, so this server's own word is not enough. Its links come back one by one after a
      * cut, and those that are last look lost from here. A server that has gone down since it answered cannot bring its word up to date.
      */
     private boolean allMiss(List<Integer> unheard) {
@@ -155,11 +162,12 @@ final class RollCall {
     private boolean hasWaitedFor(List<Integer> unheard, long now) {
         boolean pastCutoff = now >= schedule.cutoffMillis(first.tick());
         boolean inTime = heardMostMillis <= schedule.deadlineMillis(first.tick());
-        if (inTime && (isPunctual() || unheard.size() == 1)) {
+        if (inTime && (isPunctual() || holdNothingAlone(unheard))) {
             // A result that one search gave up may be in another, but a live event has no time to look further.
             return first.isFull() || (pastCutoff && now - startMillis >= schedule.tickMillis() / 4);
         }
         return pastCutoff
-                && now - heardMostMillis >= (unheard.size() == 1 || allMiss(unheard) ? GRACE_MILLIS : PATIENCE_MILLIS);
+                && now - heardMostMillis
+                        >= (holdNothingAlone(unheard) || allMiss(unheard) ? GRACE_MILLIS : PATIENCE_MILLIS);
     }
 }

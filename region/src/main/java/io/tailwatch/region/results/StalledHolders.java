@@ -5,13 +5,15 @@ import io.tailwatch.transport.Zones;
 import io.tailwatch.transport.detector.DetectorTimes;
 import java.util.List;
 
-/** Whether both copies of a result may be on silent servers, of which one may be back in a moment. */
+/** Whether all copies of a result may be on silent servers, of which one may be back in a moment. */
 final class StalledHolders {
     private final Liveness liveness;
     private final List<Integer> unheard;
+    private final int backupHolders;
     private final Zones apart;
 
-    StalledHolders(Liveness liveness, List<Integer> unheard) {
+    StalledHolders(Liveness liveness, List<Integer> unheard, int backupHolders) {
+        this.backupHolders = backupHolders;
         this.liveness = liveness;
         this.unheard = unheard;
         apart = BackupHolders.zonesKeptApart(liveness.members());
@@ -22,7 +24,8 @@ final class StalledHolders {
         List<Integer> holders = unheard.stream()
                 .filter(server -> liveness.awayMillis(server) < ageMillis + DetectorTimes.LEASE / DetectorTimes.MILLI)
                 .toList();
-        return apart.sizes(holders).size() > 1
+        return holders.size() > backupHolders
+                && apart.sizes(holders).size() > 1
                 && holders.stream()
                         .anyMatch(server -> !liveness.hasEnded(server) && isAwayFor(server, longestStallMillis));
     }

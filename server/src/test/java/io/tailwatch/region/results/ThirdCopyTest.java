@@ -34,21 +34,37 @@ class ThirdCopyTest {
         }
 
         void search() {
+            search(0);
+        }
+
+        void search(int... regions) {
             var found = new Result(7, TICK, Status.EXACT, 0, new long[] {1}, new long[] {10}, new int[] {0});
-            stores.getFirst()
-                    .add(new RegionView(TICK, 0, RegionMap.even(1, new int[] {0})), List.of(found), true, true);
+            stores.getFirst().add(new RegionView(TICK, 0, RegionMap.even(1, regions)), List.of(found), true, true);
         }
 
         /** Returns in the millisecond in which the result is final. */
         Status collect() {
+            return collect(7);
+        }
+
+        Status collect(long query) {
             SteppedNetwork.End end = network.ends.reversed().stream()
                     .filter(one -> one.isUp(one.self()))
                     .findFirst()
                     .orElseThrow();
             var wanted = new WantedQueries(1);
-            wanted.add(7);
+            wanted.add(query);
             var results = new TickResults(TICK, wanted);
-            new ResultCollector(time.newLoop("streams"), Schedule.WALL, end, end, () -> -1, _ -> {})
+            new ResultCollector(
+                            time.newLoop("streams"),
+                            Schedule.WALL,
+                            end,
+                            end,
+                            () -> -1,
+                            _ -> {},
+                            _ -> List.of(
+                                    IntStream.range(0, stores.size()).boxed().toList()),
+                            () -> copies)
                     .collect(List.of(results), () -> {});
             int[] places = {0};
             for (int millis = 0; millis < 5_000 && !results.areFinal(places); millis++) {
@@ -97,6 +113,18 @@ class ThirdCopyTest {
             cluster.network.down.add(receiver);
             assertThat(cluster.collect()).as("without %d", receiver).isEqualTo(Status.EXACT);
         }
+    }
+
+    /** Its own gateway may have been one of the two. */
+    @Test
+    void aSubscriberThatResumesDuringATickWaitsForNoResultThatOnlyTwoSilentServersCouldHave() {
+        var cluster = new Stores(5);
+        cluster.network.stalled.addAll(List.of(1, 2));
+        cluster.search(0, 1, 2);
+        cluster.time.advance(Duration.ofMillis(300));
+
+        assertThat(cluster.collect(8)).isEqualTo(Status.INCOMPLETE);
+        assertThat(cluster.time.wall().millis()).isLessThan(Schedule.WALL.deadlineMillis(TICK));
     }
 
     @Test

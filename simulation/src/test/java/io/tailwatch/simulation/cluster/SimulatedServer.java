@@ -49,9 +49,8 @@ public final class SimulatedServer {
         }
         Jvm jvm = host.launch();
         Seams seams = cluster.seams;
-        var schedule = cluster.config.schedule();
         var peers = new SimulatedPeers(
-                jvm, cluster.wires, cluster.processes, !schedule.manual(), memberFile, list -> memberFile = list);
+                jvm, cluster.wires, cluster.processes, cluster.config, memberFile, list -> memberFile = list);
         Liveness liveness = seams.around(jvm, Liveness.class, peers.liveness());
         Core core = new Core(
                 jvm,

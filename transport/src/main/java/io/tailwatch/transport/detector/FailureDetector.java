@@ -41,7 +41,13 @@ import org.slf4j.event.Level;
  */
 public final class FailureDetector implements Liveness {
     /** {@code save} keeps a newer list of members for the next start. */
-    public record Setup(int self, boolean needsTime, MemberList members, Consumer<MemberList> save, NoteLinks links) {}
+    public record Setup(
+            int self,
+            boolean needsTime,
+            int foundingReplicas,
+            MemberList members,
+            Consumer<MemberList> save,
+            NoteLinks links) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final byte[] NOTHING = {};
@@ -370,6 +376,7 @@ public final class FailureDetector implements Liveness {
         MemberList newest = newestList();
         if (newest.version() != list.version()) {
             list = newest;
+            verdicts.planFor(Objects.requireNonNullElse(list.replicas(), setup.foundingReplicas()) / 2);
             joining = list.joining();
             peers = list.members().stream()
                     .filter(member -> member.id() != self)

@@ -31,6 +31,8 @@ final class PeerWatch {
     long upAwake;
 
     boolean wasUp;
+    /** The awake time at which it was last found lost, having been up. */
+    long lostAwake = -DetectorTimes.MEMORY;
 
     /** The latest that no stall of this server's own has lengthened, without the time that the peer held it. */
     volatile long roundTrip;

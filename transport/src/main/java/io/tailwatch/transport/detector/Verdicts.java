@@ -9,6 +9,7 @@ import static io.tailwatch.transport.detector.DetectorTimes.SILENCE;
 import io.tailwatch.transport.Liveness.Verdict;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Every transition between {@link Verdict}s, and the one that a server passes on itself. Times are awake times. */
@@ -21,6 +22,7 @@ final class Verdicts {
 
     private final int self;
     private final NoteLinks links;
+    private int plannedLosses = 1;
     private long troubleAwake = -MEMORY;
     private long wholeAwake;
     private long lowestAwake;
@@ -29,6 +31,11 @@ final class Verdicts {
     Verdicts(int self, NoteLinks links) {
         this.self = self;
         this.links = links;
+    }
+
+    /** The cluster admits only as much as it can hold without so many servers. */
+    void planFor(int losses) {
+        plannedLosses = losses;
     }
 
     /** This server has stalled, which is a sign of overload too. */
@@ -62,32 +69,41 @@ final class Verdicts {
             peer.wasUp = false;
             return Verdict.SUSPECTED;
         }
-        if (peer.wasUp
-                && peers.stream()
-                        .anyMatch(other -> other.id != peer.id && other.wasUp && other.verdict == Verdict.SUSPECTED)) {
+        if (peer.wasUp && !isPlanned(peer, peers, other -> other.wasUp && other.verdict == Verdict.SUSPECTED)) {
             troubleAwake = awake;
         }
-        if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
-            troubleAwake = peer.wasUp ? awake : troubleAwake;
+        if (awake - peer.upAwake > PATIENCE || seemsDead(peer, peers, awake)) {
+            peer.lostAwake = peer.wasUp ? awake : peer.lostAwake;
             return Verdict.LOST;
         }
         return Verdict.SUSPECTED;
     }
 
     /**
-     * A strained server, several silent ones, or one soon after another, are more likely overloaded than dead, and heaping their work on
-     * the rest would silence those too. One that nobody else misses is more likely behind a stalled link.
+     * A strained server, or more silent ones within a short time than the cluster plans for, are more likely overloaded than dead, and heaping
+     * their work on the rest would silence those too. One that nobody else misses is more likely behind a stalled link.
      */
-    private boolean failedAlone(PeerWatch peer, List<PeerWatch> peers, long awake) {
+    private boolean seemsDead(PeerWatch peer, List<PeerWatch> peers, long awake) {
         return peer.wasUp
                 && peer.report.allowedSilence() < 2 * SILENCE
-                && awake - troubleAwake >= MEMORY
-                && peers.stream()
-                        .noneMatch(
-                                other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
+                && awake - Math.max(troubleAwake, peer.lostAwake) >= MEMORY
+                && isPlanned(
+                        peer,
+                        peers,
+                        other -> awake - other.lostAwake < MEMORY
+                                || (other.verdict != Verdict.LOST && other.isFading(awake)))
                 && peers.stream()
                         .anyMatch(other -> other.verdict == Verdict.UP
                                 && other.report.missed().get(peer.id));
+    }
+
+    /** Whether the cluster can do without the peer and all those others. */
+    private boolean isPlanned(PeerWatch peer, List<PeerWatch> peers, Predicate<PeerWatch> isMissing) {
+        return peers.stream()
+                        .filter(other -> other.id != peer.id)
+                        .filter(isMissing)
+                        .count()
+                < plannedLosses;
     }
 
     /**

@@ -149,7 +149,7 @@ public final class Network implements Peers, AutoCloseable {
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
-                                member.id(), !config.schedule().manual(), saved, save, notes),
+                                member.id(), !config.schedule().manual(), config.shardReplicas(), saved, save, notes),
                         nanos,
                         wall,
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));

@@ -2,6 +2,7 @@ package io.tailwatch.transport.detector;
 
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness.Verdict;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.MemberList;
@@ -84,7 +85,8 @@ final class SteppedDetectors {
     private FailureDetector newDetector(int self, MemberList members) {
         long offset = random.nextLong();
         var detector = new FailureDetector(
-                new FailureDetector.Setup(self, needsTime, members, _ -> {}, linksOf(self)),
+                new FailureDetector.Setup(
+                        self, needsTime, ClusterConfig.USUAL_REPLICAS, members, _ -> {}, linksOf(self)),
                 () -> time.nanos() + offset + monotonicErrors[self],
                 () -> time.wall().instant().plusNanos(wallErrors[self]),
                 ++runs);
