@@ -39,7 +39,7 @@ In ticks' worth of results, with `benchmarks/pinned.py --init=--replicas=5 --fau
 | --- | --- | --- | --- | --- | --- |
 | 30,000 vehicles; five share four cores | Before, two teams | 2.0, 0, 0.14, 0, 2.0 | 0, 0 | 2.0 | 0.19, once |
 | | After, one team | 0, 0, 1.0, 0, 0 | 0, 0 | 0 | None |
-CITYROWS
+| A quarter of the city; five of one core | After, one team | 0.48 | 0.83 | Not run | None |
 
 The first row's data was on a shared disk, and the others' in memory. Its pause and loss had two elections that ended in the same millisecond, 1.8 s after the loss, so we suspect that disk. It was not traced.
 
