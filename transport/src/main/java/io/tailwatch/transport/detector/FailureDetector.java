@@ -78,6 +78,8 @@ public final class FailureDetector implements Liveness {
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
     private Set<Integer> joining = Set.of();
+    private boolean hasCountedPeers;
+    private int majority;
     private SelfReport report = SelfReport.NONE;
     private volatile long linkDelayMillis;
     private volatile double linkBreaks;
@@ -331,6 +333,7 @@ public final class FailureDetector implements Liveness {
         }
     }
 
+    /** It runs too seldom to stay in any cache. So while all is well it avoids streams, which were half of its time. */
     public void step() {
         long now = nanos.getAsLong();
         long sinceLastStep = stalls.step(now);
@@ -342,7 +345,7 @@ public final class FailureDetector implements Liveness {
         linkDelayMillis = Neighbours.quickDelay(peers, distances) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
-        boolean askAll = time.step(now, peers.stream().anyMatch(peer -> !joining.contains(peer.id)));
+        boolean askAll = time.step(now, hasCountedPeers);
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
@@ -389,6 +392,8 @@ public final class FailureDetector implements Liveness {
             Map<Integer, PeerWatch> index = new HashMap<>();
             peers.forEach(peer -> index.put(peer.id, peer));
             byId = index;
+            hasCountedPeers = peers.stream().anyMatch(peer -> !joining.contains(peer.id));
+            majority = list.majority();
             Zones zones = Zones.of(list.members());
             peers.forEach(peer -> peer.zone = zones.nameOf(peer.id));
             Neighbours.choose(self, peers);
@@ -437,8 +442,8 @@ public final class FailureDetector implements Liveness {
     private void noteSilences(long awake) {
         for (PeerWatch peer : peers) {
             peer.timeAbsence(awake);
-            boolean strained = Math.max(report.allowedSilence(), peer.report.allowedSilence()) > SILENCE;
-            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), strained, awake);
+            peer.breaks.review(
+                    peer.ended ? 0 : peer.unansweredFor(awake), stalls.count() + peer.report.stalls(), awake);
         }
         linkBreaks = Neighbours.usualBreaks(peers, awake);
     }
@@ -459,7 +464,7 @@ public final class FailureDetector implements Liveness {
         }
         ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
         Arrays.sort(ages);
-        long age = ages[Math.min(list.majority() - 1, peers.size())];
+        long age = ages[Math.min(majority - 1, peers.size())];
         boolean enough = age < LEASE
                 && peers.size() < list.members().size()
                 && !setup.links().isTripped();
@@ -476,7 +481,7 @@ public final class FailureDetector implements Liveness {
 
         boolean changed = enough != report.hasMajority();
 
-        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed, allAside);
+        var fresh = new SelfReport(enough, stalls.allowedSilence(), stalls.count(), missed, allAside);
         if (!fresh.equals(report)) {
             report = fresh;
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);
