@@ -32,4 +32,3 @@ So a survivor's 12,500 need 4 core-seconds at least, and took 12 on four cores. 
 A loop was given 32 new connections in a turn. But that paced only what had arrived by then. A greeting that came later, and every second flight, ran as it was read, and a loop reads thousands of sockets at a time.
 Now all bytes before a handshake's end wait for a turn. Those that have begun go first, and then the newest greeting. While the server's own region is searching, turns take an eighth of the time.
 
-RESULTS
