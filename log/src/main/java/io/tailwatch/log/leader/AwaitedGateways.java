@@ -34,13 +34,22 @@ public final class AwaitedGateways {
         return parts.rounds().watermarkWait().toMillis() + parts.liveness().distanceMillis(gateway) * 5 / 2;
     }
 
+    /** A gateway whose senders are new has promised nothing, and its last positions take half of this. */
+    private long farthestMillis() {
+        return parts.liveness().members().stream()
+                .mapToLong(member -> parts.liveness().distanceMillis(member.id()))
+                .max()
+                .orElse(0);
+    }
+
     /** For a seal that has waited so long. */
     boolean anyFor(long tick, long waitedMillis) {
-        return promised.entrySet().stream()
-                .filter(promise -> promise.getValue() == tick)
-                .map(Map.Entry::getKey)
-                .anyMatch(gateway -> waitedMillis < patienceMillis(gateway)
-                        && parts.liveness().isUp(gateway)
-                        && !parts.liveness().isQuiet(gateway));
+        return waitedMillis < farthestMillis() / 2
+                || promised.entrySet().stream()
+                        .filter(promise -> promise.getValue() == tick)
+                        .map(Map.Entry::getKey)
+                        .anyMatch(gateway -> waitedMillis < patienceMillis(gateway)
+                                && parts.liveness().isUp(gateway)
+                                && !parts.liveness().isQuiet(gateway));
     }
 }

@@ -152,13 +152,19 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return new PathQuestion(Groups.shardOf(group), in.signed(), KINDS[in.unsignedInt()], in.block());
     }
 
-    @SuppressWarnings("EnumOrdinal")
     byte[] writeFor(int group) {
+        return writeFor(group, false);
+    }
+
+    /** A hedge is asked beside a replica that is only slow. It says so after the question. */
+    @SuppressWarnings("EnumOrdinal")
+    byte[] writeFor(int group, boolean isHedge) {
         return new ByteWriter(request.length + 16)
                 .unsigned(group)
                 .signed(tick)
                 .unsigned(kind.ordinal())
                 .block(request)
+                .unsigned(isHedge ? 1 : 0)
                 .toArray();
     }
 

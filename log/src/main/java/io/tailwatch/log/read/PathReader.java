@@ -133,8 +133,11 @@ public final class PathReader {
             }
             int server = choose(mayStartOver);
             if (server != Shards.NOBODY) {
+                boolean isHedge = server != shards.leader(owner)
+                        && question.isFor(Purpose.STEP)
+                        && asked.stream().anyMatch(other -> other != server && isWorthWaitingFor(other));
                 Futures.when(
-                        peers.callRepeatable(server, Topic.READ_PATHS, question.writeFor(owner), TIMEOUT),
+                        peers.callRepeatable(server, Topic.READ_PATHS, question.writeFor(owner, isHedge), TIMEOUT),
                         (reply, failure) -> hear(
                                 owner,
                                 server,

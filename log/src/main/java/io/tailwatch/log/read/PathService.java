@@ -120,9 +120,12 @@ public final class PathService {
         var in = new ByteReader(bytes);
         int group = in.unsignedInt();
         PathQuestion question = PathQuestion.read(group, in);
+        boolean isHedge = in.unsigned() == 1;
         ShardMachine machine = replicas.get(group);
         AtomicInteger count = Objects.requireNonNull(unanswered.get(question.priority()));
-        if (machine == null || count.get() >= MAX_READS) {
+        if (machine == null
+                || count.get() >= MAX_READS
+                || (isHedge && machine.paths().lacksKeysFor(question.request()))) {
             return CompletableFuture.completedFuture(
                     PathAnswer.of(PathAnswer.Kind.ELSEWHERE).write());
         }

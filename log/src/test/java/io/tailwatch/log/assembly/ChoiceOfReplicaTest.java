@@ -13,6 +13,7 @@ import io.tailwatch.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A region reads a tick's step from four shards. Shard s is led by server s, and has a follower on the next. */
@@ -20,10 +21,23 @@ class ChoiceOfReplicaTest {
     private static final int SHARDS = 4;
     private static final long TICK = SimulatedLog.FIRST_TICK + 1;
 
-    private final SimulatedLog cluster = new SimulatedLog(1, SHARDS + 2, SHARDS, Schedule.WALL);
-    private final SimulatedLog.Server reader = cluster.servers.getLast();
-    private final Window window = new Window(cluster.config.window());
-    private final PathRoster roster = new PathRoster(window, SHARDS, 0);
+    private SimulatedLog cluster;
+    private SimulatedLog.Server reader;
+    private Window window;
+    private PathRoster roster;
+
+    /** In a window this small, no keys are copied. */
+    @BeforeEach
+    void start() {
+        start(6);
+    }
+
+    private void start(int windowSize) {
+        cluster = new SimulatedLog(1, SHARDS + 2, SHARDS, Schedule.WALL, 4L << 30, windowSize);
+        reader = cluster.servers.getLast();
+        window = new Window(windowSize);
+        roster = new PathRoster(window, SHARDS, 0);
+    }
 
     private CompletableFuture<List<byte[]>> read(long tick) {
         return Futures.all(IntStream.range(0, SHARDS)
@@ -62,6 +76,23 @@ class ChoiceOfReplicaTest {
 
     @Test
     void aFollowerIsAskedWhenItsLeaderHasSealedButServesSlowly() {
+        assertThat(millisForAStep(() -> cluster.servers.get(3).servingMillis = 700))
+                .isLessThan(200);
+    }
+
+    @Test
+    void aFollowerThatIsStillWaitingForItsLeadersKeysDeclines() {
+        start(60);
+        cluster.servers.get(3).servingMillis = 3000;
+
+        // The tick before takes as long, so this read begins 2,500 ms after its close.
+        assertThat(millisForAStep(() -> {})).isGreaterThan(5500);
+    }
+
+    @Test
+    void oneThatHasCopiedThemServes() {
+        start(60);
+
         assertThat(millisForAStep(() -> cluster.servers.get(3).servingMillis = 700))
                 .isLessThan(200);
     }

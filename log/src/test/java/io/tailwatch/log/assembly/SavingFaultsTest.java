@@ -139,6 +139,21 @@ class SavingFaultsTest {
     }
 
     @Test
+    void whatReachesADistantGatewayJustBeforeTheCloseIsSavedAlsoIfItsPacketIsLost() {
+        var cluster = new SimulatedLog(11, 3, 1, Schedule.WALL);
+        cluster.servers.get(2).distanceToLeaderMillis = 70;
+        cluster.servers.get(2).lagMillis = 35;
+        var sender = new Sender(cluster, UNLIMITED);
+        sender.gateway = () -> 2;
+        sender.plan(0, 300, 5, () -> 470).plan(300_000, 1, 5, () -> 1490);
+        cluster.advance(3400);
+        cluster.servers.get(2).lagMillis = 35 + 2 * 70;
+        cluster.advance(6000);
+
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
     void aGatewayThatLagsTooMuchPutsOffOneSealOnly() {
         var cluster = new SimulatedLog(11, 3, 1, Schedule.WALL);
         new Sender(cluster, UNLIMITED).plan(0, 300, 8, () -> 470);

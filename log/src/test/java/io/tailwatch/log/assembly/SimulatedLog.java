@@ -223,7 +223,7 @@ public final class SimulatedLog {
 
         int readsServed;
 
-        /** To that of shard 0. */
+        /** To that of shard 0, and from it. */
         long distanceToLeaderMillis;
 
         int ownCalls;
@@ -396,7 +396,9 @@ public final class SimulatedLog {
 
         @Override
         public long distanceMillis(int server) {
-            return server == leaders[0] ? distanceToLeaderMillis : 0;
+            return server == leaders[0]
+                    ? distanceToLeaderMillis
+                    : id == leaders[0] ? servers.get(server).distanceToLeaderMillis : 0;
         }
 
         @Override

@@ -49,6 +49,19 @@ class ZoneDistancesTest {
     }
 
     @Test
+    void aDistantPeerIsQuietOnlyOnceALostPacketCouldHaveBeenRepeated() {
+        SteppedDetectors near = atThreeSites(6, 0);
+        SteppedDetectors distant = atThreeSites(6, 100);
+
+        assertThat(millisUntilQuiet(distant) - 50).isGreaterThan(millisUntilQuiet(near) + 50);
+    }
+
+    private static long millisUntilQuiet(SteppedDetectors detectors) {
+        detectors.pause(1, 1000);
+        return detectors.millisUntil(() -> detectors.all.getFirst().isQuiet(1));
+    }
+
+    @Test
     void noDistanceExcusesARoundTripOf240() {
         assertThat(atThreeSites(3, 240).all.getFirst().linkDelayMillis()).isGreaterThanOrEqualTo(90);
     }

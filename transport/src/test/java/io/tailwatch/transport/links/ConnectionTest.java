@@ -1,6 +1,7 @@
 package io.tailwatch.transport.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.buffer.Unpooled;
 import io.tailwatch.model.Schedule;
@@ -43,6 +44,35 @@ class ConnectionTest implements Connection.Listener {
                 staysOpen.complete(socket.channelHandlerContext().channel().isOpen());
             });
             assertThat(staysOpen.join()).isFalse();
+        }
+    }
+
+    @Test
+    void aLostPacketIsRepeatedSoonerWhereTheKernelAllows(@TempDir Path folder) {
+        ClusterConfig config = LocalNetworks.config(1, 1, 6, Schedule.WALL);
+        Member member = config.members().getFirst();
+        try (var networks = new LocalNetworks(folder)) {
+            Vertx vertx = networks.vertx(0);
+            NetServer server = vertx.createNetServer();
+            NetClient client = vertx.createNetClient();
+            server.connectHandler(_ -> {})
+                    .listen(member.peerPort(), member.host())
+                    .await();
+            var trial = (NetSocketInternal)
+                    client.connect(member.peerPort(), member.host()).await();
+            assumeThat(Retransmission.hasten(trial.channelHandlerContext().channel()))
+                    .isTrue();
+            var socket = (NetSocketInternal)
+                    client.connect(member.peerPort(), member.host()).await();
+
+            var micros = new CompletableFuture<Integer>();
+            socket.channelHandlerContext().executor().execute(() -> {
+                var _ = new Connection(vertx, socket, Hello.of(config, "graph", 0), new Founding(null), this);
+                micros.complete(
+                        socket.channelHandlerContext().channel().config().getOption(Retransmission.LEAST_TIMEOUT));
+            });
+
+            assertThat(micros.join()).isEqualTo(Retransmission.LEAST_TIMEOUT_MICROS);
         }
     }
 
