@@ -63,6 +63,11 @@ record TickTiming(long tickMillis, long slackMillis) {
         return Math.clamp(startMillis - tickMillis * 5 / 6, 0, slackMillis);
     }
 
+    /** A region that needs longer for its team's share, and had too short a pause, keeps the rest of the tick for its plan. */
+    long tightMillis() {
+        return tickMillis / 2 + slackMillis;
+    }
+
     /** A healthy tick's regions finish within this of each other. */
     long patienceMillis() {
         return tickMillis / 10;
