@@ -1,0 +1,34 @@
+# A lost server's streams
+
+**Problem.** 50,000 TLS streams of a lost server should be open on the others within 10 s, and make no position late. [That had been tried](handshakes-in-turns.md) only with 10,000.
+
+`benchmarks/pinned.py --streams N` resumes that many in one moment, each for a query of its own, from three ticks back. The survivors have served no single stream before, so that code is cold.
+The machine had too few cores for five servers of four. So most runs have one survivor with its quarter: 3,125 streams and 125,000 vehicles a core. It has no replication or probes to do.
+
+## Where the time goes
+
+One server of two cores, by `perf`, for each of 6,250 streams:
+
+| Part | µs | |
+| --- | ---: | --- |
+| The handshake in BoringSSL, with a P-256 key | 185 | The limit. The key and chain take 13 of it. |
+| The kernel: accepting, reading and writing | 140 | The limit too |
+| The interpreter, on the event loops | 145 | Cold code |
+| The rest of the event loops: the pipeline, HTTP, the audit line, the missed events | 360 | |
+| The compilers | 460 | About 3 s whatever the count |
+
+So a survivor's 12,500 need 4 core-seconds at least, and took 12 on four cores. Cryptography is a seventh of it.
+
+| Option | Outcome |
+| --- | --- |
+| Session tickets that every server honours | Not built. They save only the signature, since TLS 1.3 exchanges keys all the same, and all servers would share a key. |
+| Another key type or provider | It was P-256 and BoringSSL already. A public certificate with RSA was not measured. |
+| Netty's cache of key material | Built: 11 µs against 13, so it was taken out. We had expected it to be the largest part. |
+| Event loops for handshakes alone | Not built. Vert.x ties a connection to its loop, and nothing tells a sender from a subscriber until the handshake has ended. |
+| **Handshakes in turns of 2 ms** | Built, as `HandshakeTurns` |
+
+## What made positions late
+
+A loop was given 32 new connections in a turn. But that paced only what had arrived by then. A greeting that came later, and every second flight, ran as it was read, and a loop reads thousands of sockets at a time.
+Now all bytes before a handshake's end wait for a turn. Those that have begun go first, and then the newest greeting. While the server's own region is searching, turns take an eighth of the time.
+
