@@ -130,3 +130,7 @@ The build with the settled heap and duplicates last, seed 9104, 150 ticks after 
 | Write | 425 | 436 | 445 | 905 | 916 | 929 |
 
 Matching is 9% of the cores here, and the log, the network and the kernel are 37%. Nine tenths of the loss was in three ticks in which the median region loaded after 400 to 950 ms. Each was at the start or the middle of an epoch, when keys are worked out and paths move, and followed a slow reply from one shard's leader.
+
+## After the changes
+
+Two more questions need separate machines: what those changes gain there, and the largest load that 5, 10 and 20 servers hold.
