@@ -95,5 +95,5 @@ The log does not name the rule that fired, so this is inferred. Stolen time is a
 
 Stolen time now counts only once a search of that server has lately ended a quarter of a tick after its close. That should end the drains with no load, and was not run on real machines.
 
-**What is left.** Under load the rule still compares servers of all teams, and two seconds are still enough. In the day's measured ticks two regions drained. The ten ticks after them lost 0.50 and 0.80 of a tick,
-and the ten before 0.07 and 0.14. Whether the drain or the slow host cost that is not known. Next, compare stolen time with the time that was wanted, and only within a team.
+**What is left.** Under load the rule compared servers of all teams, and two seconds are still enough. In the day's measured ticks two regions drained. The ten ticks after them lost 0.50 and 0.80 of a tick,
+and the ten before 0.07 and 0.14. Whether the drain or the slow host cost that is not known. A server's stolen time must now also be twice its teammates', which has not run on real machines.

@@ -30,3 +30,9 @@ With one URL, or with `withGiveUpAfter(0)`, it makes no copy.
 
 Each is one run, and has [quick elections](quick-elections.md) too, so the hedge's own gain is not measured. In the last row the copy's server can be stalled as well.
 The servers' CPU time was 2.35 s a tick against 2.41 in the first row, and 7.3 against 6.8 in the second, which has other changes too.
+
+## A smaller budget
+
+On ten slow machines copies were 5% to 9% of the positions, since a sender that falls behind sends more just before the close. They are now a thirty-second at most, which still covers mobile delay's 2.5%.
+A sixteenth of a tick's bytes is reserved for servers that have answered nothing for 130 ms, so copies that are only a precaution cannot use up what a stall needs.
+Three [bad hours](runs/bad-hours.md#with-covered-teams) then refused 377 of 1,162M positions. It was not run on the slow machines.

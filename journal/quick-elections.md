@@ -55,3 +55,11 @@ A lead still goes back to its usual server after 5 s. A prototype suggested endi
 
 **On full servers.** The day on ten slow, separate machines lost 8.0 ticks' worth in 240 ticks. Eight ticks had an election, and lost 0.68, against 0.32 in the ticks just before them and 0.29 just after.
 So elections are at most a twelfth of that loss. It is not known whether waiting out those stalls would have cost less.
+
+## A budget for the whole cluster
+
+Each follower had its own budget, so the cluster's grew with its shards. A limit on the count cannot tell a storm from a bad hour: slow machines had up to 26 verdicts in a run with no fault, and a bad hour needs 40.
+What differs is whether they pay. A verdict is a *false alarm* if the leader answers within 100 ms of it, before a successor could serve. Each server gossips its last. If two different leaders had one within a minute,
+every follower waits 160 ms, and with three 320. One bad host changes nothing, since its leads move anyway.
+
+The city's bad hours then had 18 and 22 verdicts. It was not run on the slow machines, and its own gain is not measured.

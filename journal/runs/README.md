@@ -6,7 +6,7 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | --- | --- | --- |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. |
 | [cost-of-leases-and-a-standby](cost-of-leases-and-a-standby.md) | What do leases, generations and a standby cost the everyday city? | Nothing that three runs can show; a standby is 210 ms behind, and two switches lost nothing |
-| [bad-hours](bad-hours.md) | What do stalls, a crash and restarts cost the city? | No position, and results only for pauses over 0.7 s and the crash |
+| [bad-hours](bad-hours.md) | What do stalls, a crash and restarts cost the city? | With covered teams, results only in ticks that are loaded very late, or on nearly full servers |
 | [baseline](baseline.md) | What did the first working version do? | The city on five servers, with a p99 of 147 ms |
 | [one-machine](one-machine.md) | The city on one machine, commit by commit | CPU fell by a quarter, and then by a fifth |
 | [five-servers](five-servers.md) | The city on five machines | Every run without faults |

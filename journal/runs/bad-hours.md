@@ -53,3 +53,49 @@ Each run left out two to four faults for want of time, and with seed 9201 the ne
 
 So there is no regression: the victim and the moment matter more than the build. A quarter of the city on servers of one core, on a busy machine, could not tell.
 There both builds had loads of about a second, and a first crash cost 0.19 and 0.79 in runs whose ticks before it took 190 and 380 ms.
+
+## With covered teams
+
+b3d683ad, which has [covered teams](../covered-teams.md) without the corrections under *Wrong guesses* there. One run of each, on the same kind of machine, with `--warmup 70 --ticks 215` for the bad hours. All 20 samples equalled the oracle, and no stream had a gap.
+
+| Load | Seed | On time | Saved | p50, ms | Cores | Ticks' worth lost |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| `bad-hour`, 99.48% above | 9201 | 99.9987% | 100% | 410 | 9.4 | 0.003 to a restart |
+| `bad-hour` | 9311 | 99.900% | 99.9999% | 440 | 10.2 | 0.21 around the crash, 0.006 to a pause |
+| `bad-hour-ten`, whose stolen time was left out | 9312 | 99.968% | 100% | 545 | 12.4 | 0.065 to pauses of over 0.6 s, 0.003 to restarts, 0.001 to the crash |
+| Five restarts 25 s apart, and a crash | 9314 | 99.854% | 99.999% | 428 | 10.4 | 0.23 to the fifth restart, and none to the rest |
+| `hot-spot-crash`, with a gap of 50 | 9315 | 99.995% | 100% | 420 | 10.2 | 0.006 to the crash |
+
+On five servers no fault was left out, and the teams never merged under load. They merge a minute after it has ended, for want of traffic, which may be what the earlier runs saw.
+`pinned.py --explain` gives each server's steps in the worst ticks. These are all the ticks on five servers that lost over 10 results. None was late; all were `incomplete`.
+
+| Seed | Results | When | Seals, ms | Loads, ms | What it waited for |
+| ---: | ---: | --- | --- | --- | --- |
+| 9314 | 13,025 | The second close after a SIGTERM | 57 to 213 | 477 to 881 | Serving or loading, on all servers. Positions were refused too, and the host withheld 45 core-seconds in this run. |
+| 9311 | 7,890 | 17 s after the crash, as the server returned | 278 to 635 | 675 to 707 | Every leader's seal |
+| 9311 | 4,396 | The close 70 ms before the crash | 186 to 454 | 599 to 624 | Every leader's seal |
+| 9311 | 333 | A pause of 0.53 s across the close | 61 to 236 | 285 to 348 | An election, and then the search |
+| 9315 | 324 | A recovery, in the hot spot | 10 to 18 | 52 and 83 in the covering team | Its search |
+| 9314 | 249 | A recovery, since the covering team had missed ticks | 14 to 19 | 88 and 323 in that team | Its load and search |
+| 9201 | 160 | 9 s into a restart | 16 to 22 | 49 to 153 | The covering team's search |
+
+### A fifth of the city on five servers of one core
+
+These ran beside other work, on a machine whose load was over twice its cores. The servers' collections took up to 500 ms. One run of each.
+
+| Run | Build | On time | Saved | Notes |
+| --- | --- | ---: | ---: | --- |
+| `bad-hour`, seed 9201 | b3d683ad | 99.80% | 100% | 0.42 of a tick to a stop that found no cover, and moved its region. Its stolen time and long pause were left out. |
+| Three restarts and a crash | With the corrections | 99.51% | 99.987% | 0.80 to a stop as the second team was founded, 0.06 to stalled leaders, and none to the crash |
+| 6,000 more costly queries for 25 ticks | b3d683ad | 99.92% | 100% | All in the surge's first tick. d54a8ef5 had 99.94%, and the one team of 16a7ad5a 99.85%. |
+| Twice the queries for 25 ticks | b3d683ad | 98.1% | 100% | 0.007 of a tick as they began. Then two servers stood still for 370 to 470 ms, three times in three ticks. The teams stayed. |
+
+### Plain clients behind nginx
+
+300,000 vehicles on those servers, with the corrections: 150 ticks of seed 9313's pauses, stolen time and crash. The run at full size failed to start.
+
+| Client | Result |
+| --- | --- |
+| The Java client's feeds, with nginx's address alone | 100% on time |
+| 20 subscribers that hold one stream each, and reconnect as a browser does | 97.4% on time. The worst missed 13 results in 146. |
+| Senders that try each batch once | 99.46% saved. A pause of 1.5 s or a crash costs 0.22 of a tick. |

@@ -22,6 +22,9 @@ final class TeamWaits {
     /** A server that is stopping goes on working, and this leaves it the time for a move if no cover comes. */
     static final int TICKS_FOR_COVER = 6;
 
+    /** A team with a region that has not found its share for so long is still starting, or stuck. */
+    private static final int SOUND_TICKS = 5;
+
     private final Fitness fitness;
     private final TeamRule rule;
 
@@ -42,16 +45,14 @@ final class TeamWaits {
                         .map(Team::servers)
                         .toList());
         return teams.stream()
-                .filter(team -> rule.wanted() >= teams.size() && waits(cover, team))
+                .filter(team -> teams.size() > 1 && rule.wanted() >= teams.size() && waits(cover, team))
                 .toList();
     }
 
     private boolean waits(TeamCover cover, Team team) {
         ClusterState state = cover.state();
         if (!team.hasBegunBy(cover.closed())
-                || team.servers().stream().anyMatch(state.membership().retiring()::contains)
-                || state.teams().staying().stream()
-                        .noneMatch(other -> other.id() != team.id() && isSound(cover, other))) {
+                || team.servers().stream().anyMatch(state.membership().retiring()::contains)) {
             return false;
         }
         List<Integer> away = team.servers().stream()
@@ -70,7 +71,16 @@ final class TeamWaits {
             }
         }
         Wait wait = waits.get(team.servers());
-        return wait != null && cover.closed() - wait.sinceTick < (wait.settled ? LONGEST_TICKS : TICKS_FOR_COVER);
+        if (wait == null) {
+            return false;
+        }
+        long ticks = cover.closed() - wait.sinceTick;
+        if (wait.settled
+                && state.teams().staying().stream()
+                        .anyMatch(other -> other.id() != team.id() && isSound(cover, other))) {
+            return ticks < LONGEST_TICKS;
+        }
+        return restarts && team.servers().stream().allMatch(cover.liveness()::isUp) && ticks < TICKS_FOR_COVER;
     }
 
     /** For how long a server must have been lost. */
@@ -81,9 +91,9 @@ final class TeamWaits {
 
     /** A tick or two that it misses end no wait. They are mostly late seals, and a recovery would then make the next ones late too. */
     private boolean isSound(TeamCover cover, Team team) {
-        return team.hasBegunBy(cover.closed())
-                && team.servers().stream()
-                        .allMatch(server -> fitness.stays(cover.state(), server, Fitness.INHERIT_AFTER)
-                                && !Progress.of(cover.liveness(), server).overloaded());
+        return team.servers().stream()
+                .allMatch(server -> fitness.stays(cover.state(), server, Fitness.INHERIT_AFTER)
+                        && !Progress.of(cover.liveness(), server).overloaded()
+                        && Searched.of(cover.liveness(), server).shareTick() >= cover.closed() - SOUND_TICKS);
     }
 }

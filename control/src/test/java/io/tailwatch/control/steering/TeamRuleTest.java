@@ -91,10 +91,10 @@ class TeamRuleTest {
     }
 
     @Test
-    void teamsMergeWithinSevenTicksOnceNoneHasTimeForItsShare() {
+    void teamsMergeWithinSixTicksOnceNoneHasTimeForItsShare() {
         form();
         cluster.progress = _ -> new Progress(cluster.closedTick() + 1, 1, true);
-        run(7, () -> 500);
+        run(6, () -> 500);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -175,10 +175,21 @@ class TeamRuleTest {
         cluster.network.stalled.add(4);
         run(10, () -> 100);
         cold.add(0);
-        run(6, () -> 100);
+        run(4, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
+        cold.clear();
         cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 0);
         run(2, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
+    }
+
+    @Test
+    void noTeamWaitsForALostServerWhileTheOtherIsStillCatchingUp() {
+        form();
+        cold.add(0);
+        run(6, () -> 100);
+        cluster.network.stalled.add(4);
+        run(1, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
     }
 
