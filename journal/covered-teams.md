@@ -48,6 +48,8 @@ The same goes for the teams that a lost zone leaves.
   dropped their duplicates for nothing and then did not stand in for a paused server. The last pause now counts too, and a quiet server is stood in for even with cold queries.
 - **That a stop finds cover at once.** One came a moment after a collection had stalled the other team. A stopping server now waits six ticks for cover before its region moves.
 
+The simulation showed two more faults of the rule. A moment with no standing query undid a split that was half done. And a server that heard of a merge before it wanted one did not rest, so as the next leader it would have split at once.
+
 ## What stands in the way
 
 - **A tick that is loaded after 600 ms.** Three ticks were 96% of the loss in the runs on five servers. In two, every surviving leader sealed 190 to 640 ms late, so no team could help. We suspect the one disk that all five share, but have not shown it.

@@ -141,7 +141,9 @@ class TeamsTest {
                 relief.run();
                 long merged = crew.tick();
                 crew.world.run(50_000 + 50_000 * round);
-                assertThat(core(crew).teamLimit()).isEqualTo(TeamLimit.RESTING);
+                assertThat(crew.cluster.servers())
+                        .map(server -> server.running().core().teamLimit())
+                        .containsOnly(TeamLimit.RESTING);
                 TeamFaults.awaitTeams(crew, 2);
                 ticksToForm.add(crew.tick() - merged);
             }

@@ -133,6 +133,10 @@ final class TeamRule {
     void review(ClusterState state, long tick) {
         int count = state.teams().staying().size();
         if (count != present) {
+            // The leader was a tick sooner to want this merge, and this server may be its successor.
+            if (count == 1 && wanted > 1 && !hasTime) {
+                restAfter(limit, tick);
+            }
             grownTick = count > present ? tick : grownTick;
             present = count;
             want(Math.max(1, count));
@@ -184,17 +188,21 @@ final class TeamRule {
         hastyTicks = isUrgent ? hastyTicks + 1 : 0;
         boolean areWell = servers.stream().allMatch(server -> fitness.isWell(state, server));
         tightTicks += areWell || wanted > present ? 1 : 0;
-        boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING;
+        boolean mayPass = objection == TeamLimit.TIME || objection == TeamLimit.STARTING || objection == TeamLimit.IDLE;
         boolean givesUpForming = wanted > present && (!mayPass || tightTicks >= TICKS_TO_FORM);
         if (givesUpForming || hastyTicks >= TICKS_TO_MERGE_IN_HASTE || tightTicks >= TICKS_TO_MERGE) {
-            if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
-                restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;
-                restsUntilTick = tick + restTicks;
-                restTicks = Math.min(MOST_REST_TICKS, 2 * restTicks);
-            }
+            restAfter(objection, tick);
             limit = objection;
             inHaste = isUrgent;
             want(givesUpForming ? present : 1);
+        }
+    }
+
+    private void restAfter(TeamLimit objection, long tick) {
+        if (objection == TeamLimit.TIME || objection == TeamLimit.MEMORY) {
+            restTicks = present > 1 && tick - grownTick > LASTING_TICKS ? LEAST_REST_TICKS : restTicks;
+            restsUntilTick = tick + restTicks;
+            restTicks = Math.min(MOST_REST_TICKS, 2 * restTicks);
         }
     }
 

@@ -75,6 +75,16 @@ class TeamRuleTest {
     }
 
     @Test
+    void aMomentWithNoQueriesDoesNotUndoASplit() {
+        run(14, () -> 100);
+        hasWork = false;
+        run(3, () -> 100);
+        hasWork = true;
+        run(14, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+    }
+
+    @Test
     void teamsNeedTwiceTheirMemoryToFormAndMergeBeforeItIsShort() {
         cluster.roomShare = 1.2;
         run(60, () -> 50);
