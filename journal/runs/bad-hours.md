@@ -90,6 +90,17 @@ These ran beside other work, on a machine whose load was over twice its cores. T
 | 6,000 more costly queries for 25 ticks | b3d683ad | 99.92% | 100% | All in the surge's first tick. d54a8ef5 had 99.94%, and the one team of 16a7ad5a 99.85%. |
 | Twice the queries for 25 ticks | b3d683ad | 98.1% | 100% | 0.007 of a tick as they began. Then two servers stood still for 370 to 470 ms, three times in three ticks. The teams stayed. |
 
+ececdb96 has all corrections. One team was had by putting all servers in one zone.
+
+| Run | Teams | On time | Saved | Notes |
+| --- | --- | ---: | ---: | --- |
+| Twice the queries for 22 ticks | Two | 99.0% | 99.975% | Nine tenths of the loss came four to eight ticks after the second team was planned, before the surge began. In the surge, standing riders had 99.99% and new ones 99.56%. |
+| The same | One | 99.9998% | 100% | So on these servers teams were still the worse |
+| A zone of two servers in six is cut off for 45 s; 250,000 vehicles | Three, then two | 100% | 100% | The two did not merge |
+| Two restarts in turn | One | 100% | 100% | Each took 30 to 35 s |
+
+`TeamSeedsTest` passed 2,000 new seeds, from 20,000: the last 1,000 on ececdb96, and the rest on the commits before it.
+
 ### Plain clients behind nginx
 
 300,000 vehicles on those servers, with the corrections: 150 ticks of seed 9313's pauses, stolen time and crash. The run at full size failed to start.

@@ -15,4 +15,6 @@ In the others all regions were slow at once, so a busy host may have had a part.
 **On pinned servers.** With the city on five servers of 4 cores in one team, [three restarts in turn](../../runs/bad-hours.md) cost nothing. With a quarter of it on servers of one core, each cost 0.03 to 0.05 of a tick.
 That loss came with the stop, and not the return: the region moves within three ticks, in which the cluster's CPU time doubled. Giving a region up in several steps was not tried.
 
+**With teams** a restart [moves no region](../../covered-teams.md), and a cold server is covered until it keeps up. Nothing has changed for one team, though two restarts there cost nothing in [one small run](../../runs/bad-hours.md#with-covered-teams).
+
 **Tests.** `SickServerTest.aRestartCostsNoTickThoughItsCodeIsColdWhenItGetsARegion` and `aLostZoneCostsABusyClusterTwoTicksAtMost`, both expected to fail. The simulation has no compiler, so the first makes matching 20 times dearer for two seconds. Without that, three seeds lost no tick.
