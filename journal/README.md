@@ -49,6 +49,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
 | [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. Its patch lost. | No: see [a-cheaper-spot](a-cheaper-spot.md) |
 | [where-matching-goes](where-matching-goes.md) | Can a quarter come off matching by day? | Not shown. Probes are 9% of it and the profile is flat. Five options are priced, and none is built. | Yes |
+| [a-quarter-off-matching](a-quarter-off-matching.md) | Can a third come off matching by day? | About a quarter did: unwrapped sketches for far riders, adopting clusters, and one search for all of a rider's queries. Paths cannot sleep, and even flicker stands in the way. | |
 | [a-cheaper-spot](a-cheaper-spot.md) | What makes work uneven, and a hot spot late? | The spot's own surges, not the balancer. One table of distances for all ticks and riders cuts its worst tick sixfold on five regions. Forty still miss. | |
 
 ## Regions and the tick

@@ -1,5 +1,7 @@
 # Where matching goes on five regions
 
+> **Followed up** in [a-quarter-off-matching](a-quarter-off-matching.md).
+
 The aim was to take a quarter off matching by day. **Nothing was changed.** This entry has the counts, for whoever tries next.
 
 They are from one run each of `PartitionBenchmark` at `199b7fc8`, over ticks 70 to 99, with a clock and counters round every search. The two runs shared four busy cores.

@@ -11,6 +11,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The paths that stay near one point, in pivot clusters that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
@@ -22,7 +23,9 @@ final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
     private static final int SQUARE_BITS = 11;
 
-    /** A pivot cluster has a spare entry, and one more for so many members. */
+    // A pivot cluster of at least so many members has a spare entry, and one more for so many others. A spare for each
+    // lone path would double the memory of a sparse fleet.
+    private static final int FEWEST_WITH_SPARE = 4;
     private static final int MEMBERS_PER_SPARE = 16;
 
     private static final int SLOTS_PER_TASK = 8192;
@@ -46,6 +49,7 @@ final class PivotClusters {
     private Level[] levels = {};
     private int[] firstMembers = {0};
 
+    /** Those that have spare entries. */
     private final Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
 
     /** The middle of the ticks for which the build is to serve. */
@@ -102,13 +106,19 @@ final class PivotClusters {
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
         bySquare.clear();
-        members.reserve(slots.length + slots.length / MEMBERS_PER_SPARE + count, (int) (lastTick - paths.tick()));
+        members.reserve(
+                IntStream.range(0, count)
+                        .map(square -> roomFor(starts[square + 1] - starts[square]))
+                        .sum(),
+                (int) (lastTick - paths.tick()));
         for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
             int square = tree.item(pivotCluster);
             levels[0].centres[pivotCluster] = centres[square];
-            bySquare.put(squares[starts[square]], pivotCluster);
             int size = starts[square + 1] - starts[square];
-            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
+            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + roomFor(size);
+            if (size >= FEWEST_WITH_SPARE) {
+                bySquare.put(squares[starts[square]], pivotCluster);
+            }
             members.enter(
                     firstMembers[pivotCluster],
                     firstMembers[pivotCluster + 1],
@@ -120,6 +130,10 @@ final class PivotClusters {
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
         }
+    }
+
+    private static int roomFor(int members) {
+        return members + (members + MEMBERS_PER_SPARE - FEWEST_WITH_SPARE) / MEMBERS_PER_SPARE;
     }
 
     /** Of these points, one that is near their mean place and near a junction, through which the others reach it. */

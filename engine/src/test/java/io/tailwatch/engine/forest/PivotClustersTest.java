@@ -63,7 +63,7 @@ class PivotClustersTest {
             }
         }
         assertThat(pivotClusters.tree.height()).isGreaterThan(2);
-        assertThat(adopted).isGreaterThan(LATE / 2);
+        assertThat(adopted).isGreaterThan(LATE / 4);
         assertThat(strays.size()).isBetween(1, VEHICLES / 10);
     }
 
