@@ -4,6 +4,7 @@ import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.paths.Workers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * New {@link PivotClusters} in the making, while the old ones serve. A build costs as much as a whole usual tick, so it takes several
@@ -13,8 +14,11 @@ import java.util.BitSet;
  * each of those some riders go over.
  */
 final class PivotClusterBuild {
-    private static final int MOST_LATER_PAUSES = 3;
+    private static final int MOST_LATER_PAUSES = 6;
     private static final int MOST_SHARED_TICKS = 3;
+
+    /** A pause's share has so many slices. A hurried pause does only the first, unless the build is overdue. */
+    private static final int SLICES_PER_PAUSE = 3;
 
     /** Each tick of a build's life takes a byte a path. */
     private static final int LONGEST_LIFE = 40;
@@ -28,7 +32,8 @@ final class PivotClusterBuild {
     private final int laterPauses;
     private final PathStore paths;
     private final int sharedTicks;
-    private int pauses;
+    private final long dueTick;
+    private int slices;
 
     /** The tick after which all was measured. */
     private long readyTick = Long.MAX_VALUE;
@@ -39,6 +44,7 @@ final class PivotClusterBuild {
         this.paths = paths;
         sharedTicks = sharedTicks(paths);
         laterPauses = laterPauses(paths);
+        dueTick = paths.tick() + laterPauses;
         members = paths.shown();
         loose.clearJumping(members);
         int[] slots = new int[members.cardinality()];
@@ -74,19 +80,29 @@ final class PivotClusterBuild {
     void advance(IntArrayList loose, Workers workers) {
         int known = strays.size();
         pivotClusters.advance(strays, workers);
-        if (pauses == laterPauses) {
+        if (isMeasured()) {
             loose.addAll(strays.subList(known, strays.size()));
         }
     }
 
+    private boolean isMeasured() {
+        return slices == SLICES_PER_PAUSE * laterPauses;
+    }
+
     /** Does one pause's share, and says whether that was the last. Every path that it lacks must then be made loose. */
-    boolean goOn(Workers workers) {
-        if (pauses == laterPauses) {
-            return false;
+    boolean goOn(BooleanSupplier hurry, Workers workers) {
+        boolean overdue = paths.tick() > dueTick;
+        for (int done = 0; done < SLICES_PER_PAUSE && !isMeasured(); done++) {
+            if (done > 0 && !overdue && hurry.getAsBoolean()) {
+                break;
+            }
+            pivotClusters.measureUpTo((double) ++slices / (SLICES_PER_PAUSE * laterPauses), strays, workers);
+            if (isMeasured()) {
+                readyTick = paths.tick();
+                return true;
+            }
         }
-        pivotClusters.measureUpTo((double) ++pauses / laterPauses, strays, workers);
-        readyTick = pauses == laterPauses ? paths.tick() : readyTick;
-        return pauses == laterPauses;
+        return false;
     }
 
     /** Whether riders with this lot have gone over. */

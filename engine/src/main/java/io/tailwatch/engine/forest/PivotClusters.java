@@ -31,6 +31,9 @@ final class PivotClusters {
     private static final int SLOTS_PER_TASK = 8192;
     private static final int PIVOT_CLUSTERS_PER_TASK = 256;
 
+    /** The same when whole windows are measured. Downtown, each has hundreds of members. */
+    private static final int WINDOWED_PER_TASK = 16;
+
     /** By entry: its centre, how far that is from its parent's, and the most slack and reach of any path under it. */
     record Level(long[] centres, long[] toParents, int[] slacks, long[] reaches) {
         Level(int size) {
@@ -215,7 +218,7 @@ final class PivotClusters {
                 PIVOT_CLUSTERS_PER_TASK,
                 (from, to) -> meters.lend(
                         meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
-        measure(0, new IntArrayList(), workers, (_, _, _, _) -> {});
+        measure(0, PIVOT_CLUSTERS_PER_TASK, new IntArrayList(), workers, (_, _, _, _) -> {});
         return IntArrayList.toList(entries.intStream()
                 .filter(each -> members.of(each) != Slacks.GONE)
                 .map(members::slot));
@@ -257,21 +260,26 @@ final class PivotClusters {
             measured++;
         }
         int middle = middle();
-        measure(from, strays, workers, (meter, first, end, own) -> meter.measureWindows(first, end, middle, own));
+        measure(
+                from,
+                WINDOWED_PER_TASK,
+                strays,
+                workers,
+                (meter, first, end, own) -> meter.measureWindows(first, end, middle, own));
     }
 
     /** Takes in the measured pivot clusters' newest points, once for each tick, and lists the paths that have strayed. */
     void advance(IntArrayList strays, Workers workers) {
-        measure(0, strays, workers, Slacks.Meter::measureNewest);
+        measure(0, PIVOT_CLUSTERS_PER_TASK, strays, workers, Slacks.Meter::measureNewest);
     }
 
     private interface Measurement {
         void take(Slacks.Meter meter, int firstMember, int end, IntArrayList strays);
     }
 
-    private void measure(int first, IntArrayList strays, Workers workers, Measurement measurement) {
+    private void measure(int first, int perTask, IntArrayList strays, Workers workers, Measurement measurement) {
         Level pivotClusters = levels[0];
-        workers.inBatches(measured - first, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
+        workers.inBatches(measured - first, perTask, (from, to) -> {
             IntArrayList own = new IntArrayList();
             meters.lend(meter -> measurement.take(meter, firstMembers[first + from], firstMembers[first + to], own));
             synchronized (strays) {

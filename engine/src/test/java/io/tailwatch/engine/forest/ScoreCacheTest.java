@@ -81,7 +81,7 @@ class ScoreCacheTest {
                 }
             }
             paths.fillRings(Workers.INLINE);
-            forest.settle(false, Workers.INLINE);
+            forest.settle(() -> false, Workers.INLINE);
             // A second search of one tick starts from what the first left.
             cursors.subList(0, 10).forEach(cursor -> search.run(cursor, Scores.HIGHEST, CrowdBounds.NONE));
             for (int slot = 0; slot < cursors.size(); slot++) {
