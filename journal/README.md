@@ -96,6 +96,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-way-in](the-way-in.md) | Can all but matching be halved? | No. A larger young generation and huge pages gain; batched reads and earlier compiling lost. | Yes |
 | [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
 | [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
+| [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | Yes |
+| [kafka-as-a-peer](kafka-as-a-peer.md) | What does the same position cost Kafka? | About the same, with a record for each | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
 | [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free; in Kafka, that of the record's timestamp | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
@@ -167,6 +169,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
 | [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |
 | [fixed-cost](fixed-cost.md) | What does a server cost with no load, and at its start? | A tenth of a core, and 18 core-seconds. A quarter fewer wake-ups saved almost nothing. Capped scouts and frames in pieces did pay. | |
+| [an-idle-hour](an-idle-hour.md) | Why is an idle server still dear? | Half is its youth. Fewer heartbeats would save 7%, and other compiler flags only move the cost. | Yes |
 
 ## Running a cluster
 

@@ -1,5 +1,7 @@
 # The cost of a position
 
+> **Partly overturned.** The log no longer passes through the page cache: see [direct-writes](direct-writes.md).
+
 The goal was 1.5 core-seconds a tick for the clean city on five servers, and 6 on forty. Both are still missed. Figures are from virtual machines on shared
 hosts, one run each, in milliseconds of CPU a tick summed over all servers. Hosts changed speed by a third between runs, so each change is judged by its own
 frames in a profile.
