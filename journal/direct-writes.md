@@ -50,6 +50,7 @@ Ratis has no setting for this, so a class of ours hides its writer, as one hides
 | **Direct** | 210 to 270 | 810 to 1,050 |
 | 100 bytes, in any of these ways | 170 to 180 | 530 |
 
+With it, `tailwatch faults --servers 3 --vehicles 20000 --queries 100 --faults full-disk:shard,all-down` broke no promise, in one run. No real power cut was tried.
 Writing over old segments would spare the file system's journal too. But a stale entry with a right checksum could then follow the last real one, so that needs a new format.
 
 Some of the gain may only have moved. The scratch had been getting the pages that the log gave up, and its writes went from 17 ms to 28 in the runs at 3M. In the one cluster they did not rise.
