@@ -36,7 +36,8 @@ A tick that is slow for all does that to every feed at once: a thousand handshak
 
 ## Measured
 
-See [the whole peak](the-cost-of-a-query.md#the-whole-peak). The pieces were not measured apart from the other changes there, but the step `write` of the critical path is theirs.
+See [the whole peak](the-cost-of-a-query.md#the-whole-peak). The pieces were not measured apart from the other changes there, but the time from the last result to the last write is theirs.
+It was 72 to 89 ms in three runs before, and 16 to 27 after. With UUIDs on two servers of one core it went from 295 to 44, in one run each. `LastWrites` has only its stepped test.
 
 ## What stands in the way
 

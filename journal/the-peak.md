@@ -1,5 +1,7 @@
 # The peak: a million queries on five servers
 
+> **Followed up** in [the-cost-of-a-query](the-cost-of-a-query.md) and [events-in-pieces](events-in-pieces.md).
+
 This extends [the memory account](memory-account.md) and [one budget](query-memory.md).
 
 ## The problem

@@ -87,6 +87,27 @@ class NamedDeliveryTest {
         assertThat(gateway.nameQuestions).isEqualTo(asked);
     }
 
+    /** The shards say that a name holds for 60 ticks. */
+    @Test
+    void namesThatFilledAnEmptyCacheAreNotAllAskedForAgainInOneTick() {
+        int ids = 50;
+        String[] cars = IntStream.range(0, 20 * ids).mapToObj(i -> "car " + i).toArray(String[]::new);
+        gateway.add("a", 20, LongStream.range(0, ids));
+        bind(cars);
+        list((query, _) -> List.of(cars).subList(20 * (int) query.id(), 20 * (int) query.id() + 20));
+        gateway.begin(1);
+        Client feed = gateway.feed("a", START + 1);
+        int ticksWithQuestions = 0;
+        for (long tick = START + 1; tick <= START + 62; tick++) {
+            int asked = gateway.nameQuestions;
+            gateway.run(tick, tick);
+            ticksWithQuestions += gateway.nameQuestions > asked ? 1 : 0;
+        }
+
+        assertThat(feed.statuses()).matches("(e{50} ?){62}");
+        assertThat(ticksWithQuestions).isBetween(25, 35);
+    }
+
     @Test
     void largeNumbersAreNotLookedUpWhileNoVehicleHasAName() {
         gateway.add("a", 1, LongStream.of(0));
