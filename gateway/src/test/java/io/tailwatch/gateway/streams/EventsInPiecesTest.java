@@ -87,7 +87,7 @@ class EventsInPiecesTest {
         finishAfter(TICK, 100);
         gateway.pass(1200);
 
-        boolean late = 2 * delayMillis > WALL.tickMillis();
+        boolean late = 2L * delayMillis > WALL.tickMillis();
         assertThat(slow.statuses()).isEqualTo((late ? "l" : "e").repeat(QUERIES));
         assertThat(gateway.streams.delivered(late ? Status.LATE : Status.EXACT)).isEqualTo(QUERIES);
         assertThat(gateway.streams.unsentBytes()).isZero();

@@ -5,8 +5,12 @@ import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,10 +42,17 @@ final class SlowLeads {
     private final TraceNews news;
     private final Liveness liveness;
     private final LateWakes wakes;
+    private final DoubleSupplier burden;
+
+    /** By tick, the greatest. */
+    private final NavigableMap<Long, Double> burdens = new TreeMap<>();
+
     private long firstLedTick = Long.MAX_VALUE;
     private long wokeWellMillis;
 
-    SlowLeads(int self, TraceNews news) {
+    /** @param burden the shards that it leads, over a server's even share */
+    SlowLeads(int self, TraceNews news, DoubleSupplier burden) {
+        this.burden = burden;
         this.self = self;
         this.news = news;
         liveness = news.liveness();
@@ -56,6 +67,8 @@ final class SlowLeads {
         long now = liveness.nowMillis();
         long newest = news.schedule().lastClosedAt(now);
         wakes.add(lateNanos);
+        burdens.merge(newest, Math.max(1, burden.getAsDouble()), Math::max);
+        burdens.headMap(newest - TICKS).clear();
         if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
             return false;
         }
@@ -87,9 +100,12 @@ final class SlowLeads {
                 .mapToLong(SlowLeads::servedAt)
                 .max()
                 .orElse(0);
+        // A successor is later for its second shard. If it then gave up both, so would its successors.
+        double fairBest = (double) best / Collections.max(burdens.values());
         return best > leastLagMillis
                 && usual(worst).stream()
-                        .anyMatch(usual -> best >= Math.max(SERVES_LATER_BY * usual, usual + leastLagMillis));
+                        .anyMatch(usual ->
+                                fairBest >= (double) (SERVES_LATER_BY * usual) && best >= usual + leastLagMillis);
     }
 
     /** 0 for a server that led nothing. */

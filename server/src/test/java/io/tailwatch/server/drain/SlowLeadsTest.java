@@ -27,6 +27,7 @@ class SlowLeadsTest {
     private final Loop world = time.newLoop("world");
     private IntUnaryOperator firstServed = _ -> 60;
     private Set<Integer> robbed = Set.of();
+    private IntBinaryOperator burden = (_, _) -> 1;
 
     @Test
     void aServerThatIsFarLaterThanTheOthersKnowsItInItsThirdTick() {
@@ -69,6 +70,23 @@ class SlowLeadsTest {
         assertThat(firstVerdicts((server, _) -> server == 2 ? 105 : 10)).isEmpty();
     }
 
+    @Test
+    void aSuccessorMayTakeLongerForItsSecondShardAlsoOnceThatHasGoneBack() {
+        burden = (server, tick) -> server == 2 && tick < 20 ? 2 : 1;
+        assertThat(firstVerdicts((server, tick) -> server == 2 && tick < 20 ? 200 : 60))
+                .isEmpty();
+    }
+
+    @Test
+    void butNotFarLonger() {
+        burden = (server, _) -> server == 2 ? 2 : 1;
+        assertThat(firstVerdicts((server, _) -> server == 2 ? 260 : 60)).containsOnlyKeys(2);
+    }
+
+    private int tickNow() {
+        return (int) Schedule.WALL.lastClosedAt(time.wall().millis()) - HEALTHY_TICKS;
+    }
+
     /** By server, the first tick in which it found itself slow, when each serves each tick that many milliseconds after the close. */
     private Map<Integer, Long> firstVerdicts(IntBinaryOperator served) {
         Map<String, byte[]> told = new HashMap<>();
@@ -76,7 +94,7 @@ class SlowLeadsTest {
         IntStream.range(0, SERVERS).forEach(server -> {
             var trace = new TickTrace(time::nanos);
             var news = new TraceNews(trace, new HealthyView(server, SERVERS, time, told), Schedule.WALL);
-            var leads = new SlowLeads(server, news);
+            var leads = new SlowLeads(server, news, () -> burden.applyAsInt(server, tickNow()));
             world.after(Duration.ofMillis(240L * server), () -> world.every(Duration.ofSeconds(1), news::tell));
             world.every(Duration.ofMillis(50), () -> {
                 long millis = time.wall().millis() - Schedule.WALL.closeMillis(HEALTHY_TICKS);
