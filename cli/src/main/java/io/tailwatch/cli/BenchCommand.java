@@ -209,7 +209,7 @@ final class BenchCommand implements Callable<Integer> {
     private void validate() {
         traffic.validate();
         ClusterSettings.requireRange("--patience-ms", patienceMillis, 50, 60_000);
-        ClusterSettings.requireRange("--connections", connections, 1, 10_000);
+        ClusterSettings.requireRange("--connections", connections, 1, 50_000);
         ClusterSettings.requireRange("--surge-city", surgeCity, 1, Integer.MAX_VALUE);
         boolean describesOwnCluster = servers != null
                 || data != null

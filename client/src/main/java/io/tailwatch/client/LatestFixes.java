@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * repeat, so no fix is saved twice. Give all of a vehicle's fixes to one instance. Thread-safe.
  */
 public final class LatestFixes {
-    /** A fix's outcome, and the tick that it was sent for: {@link TickChooser#NONE} if a newer fix of its vehicle kept it back. */
+    /** A fix's outcome, and the tick that it was sent for: {@link TickChooser#NONE} if its vehicle's other fixes left it none. */
     public record Placed(long tick, Outcome outcome) {}
 
     private static final Placed KEPT_BACK = new Placed(TickChooser.NONE, Outcome.CONFLICT);
@@ -86,7 +86,8 @@ public final class LatestFixes {
 
     /**
      * Sends up to {@link PositionBatch#MAX_SIZE} fixes, each {@link Fix#madeAt with its time}, and does not block. Of one vehicle's, only
-     * the newest is sent, and none that is older than an earlier call's. The others are {@code CONFLICT}.
+     * the newest is sent, and one that is older than an earlier call's only if a tick before that one's is free. The others are
+     * {@code CONFLICT}. A fix may wait a few seconds for older ones.
      */
     public CompletableFuture<List<Placed>> send(List<Fix> fixes) {
         Map<Long, Integer> newest = newestByVehicle(fixes);
@@ -97,7 +98,7 @@ public final class LatestFixes {
         Arrays.fill(placed, KEPT_BACK);
         List<CompletableFuture<?>> sent = new ArrayList<>();
         byTick(fixes, newest)
-                .forEach((tick, indexes) -> sent.add(client.send(new CoordinateBatch(
+                .forEach((tick, indexes) -> sent.add(sendInTime(new CoordinateBatch(
                                 tick, indexes.stream().map(fixes::get).toList(), maxAge))
                         .thenAccept(receipt -> {
                             for (int i = 0; i < indexes.size(); i++) {
@@ -106,6 +107,21 @@ public final class LatestFixes {
                         })));
         return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> List.of(placed));
+    }
+
+    /** Fixes that leave ticks free for older ones wait until the cluster takes their tick. One from the future is refused at once. */
+    private CompletableFuture<Receipt> sendInTime(CoordinateBatch batch) {
+        Reading known = reading;
+        long nowMillis = known.millis + known.ageMillis();
+        // A tick later than the cluster would, since the reading may be ahead of it.
+        long waitMillis = (batch.tick() - Schedule.MAX_TICKS_AHEAD + 1) * known.schedule.tickMillis() - nowMillis;
+        if (waitMillis <= 0
+                || batch.fixes().stream().allMatch(fix -> known.schedule.tickAt(fix.timeMillis()) == batch.tick())) {
+            return client.send(batch);
+        }
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        var unused = Background.after(Duration.ofMillis(waitMillis), () -> Background.run(() -> due.complete(null)));
+        return due.thenCompose(now -> client.send(batch));
     }
 
     private static Map<Long, Integer> newestByVehicle(List<Fix> fixes) {

@@ -24,12 +24,17 @@ public final class PositionsJsonWriter {
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    public static byte[] write(CoordinateBatch batch) {
-        return write(new Payload.AtCoordinates(batch));
+    /** As a program that does not know names' numbers writes it. */
+    public static byte[] writeWithNamesAlone(CoordinateBatch batch) {
+        return write(new Payload.AtCoordinates(batch), /* namesAlone= */ true);
     }
 
     static byte[] write(Payload.AtCoordinates batch) {
-        StringBuilder json = new StringBuilder(2 * USUAL_POSITION_CHARS * (batch.size() + 1));
+        return write(batch, /* namesAlone= */ false);
+    }
+
+    private static byte[] write(Payload.AtCoordinates batch, boolean namesAlone) {
+        StringBuilder json = new StringBuilder(3 * USUAL_POSITION_CHARS * (batch.size() + 1));
         json.append("{\"tick\":").append(batch.tick());
         if (batch.maxAgeMillis() != Payload.STRICT) {
             json.append(",\"max_age_ms\":").append(batch.maxAgeMillis());
@@ -37,8 +42,11 @@ public final class PositionsJsonWriter {
         json.append(",\"positions\":[");
         String opening = "{\"vehicle\":";
         for (CoordinateBatch.Fix fix : batch.fixes()) {
-            json.append(opening).append(fix.vehicle());
-            appendName(json, fix.name());
+            if (namesAlone && fix.name() != null) {
+                appendText(json.append(opening), fix.name());
+            } else {
+                appendName(json.append(opening).append(fix.vehicle()), fix.name());
+            }
             appendIfFinite(json, ",\"lat\":", fix.lat());
             appendIfFinite(json, ",\"lon\":", fix.lon());
             appendIfFinite(json, ",\"bearing\":", fix.bearing());
@@ -58,9 +66,13 @@ public final class PositionsJsonWriter {
     /** Beside the number, which the server checks as it does in the binary form. */
     private static void appendName(StringBuilder json, @Nullable String name) {
         if (name != null) {
-            JsonStringEncoder.getInstance().quoteAsString(name, json.append(",\"vehicle_name\":\""));
-            json.append('"');
+            appendText(json.append(",\"vehicle_name\":"), name);
         }
+    }
+
+    private static void appendText(StringBuilder json, String text) {
+        JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
+        json.append('"');
     }
 
     private static void appendEdge(StringBuilder json, int edge, int offsetDm) {

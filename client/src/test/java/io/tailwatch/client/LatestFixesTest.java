@@ -14,8 +14,14 @@ import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -58,21 +64,57 @@ class LatestFixesTest {
     @Test
     void noVehicleGoesBackHoweverItsFixesOvertakeEachOther() {
         SplittableRandom random = new SplittableRandom(1);
-        long lastTime = 0;
-        long lastTick = 0;
-        int counted = 0;
+        NavigableMap<Long, Long> timeByTick = new TreeMap<>();
         for (long now = 100_000; now < 10_000_000; now += random.nextInt(4000)) {
             long time = now - random.nextInt(-2000, 12_000);
             long tick = choose(time, now);
-            if (tick != TickChooser.NONE && time != lastTime && Schedule.WALL.allowsAge(tick, time, 6000)) {
-                assertThat(time).isGreaterThan(lastTime).isLessThan((tick + 1) * 1000);
-                assertThat(tick).isGreaterThan(lastTick).isGreaterThan(Schedule.WALL.lastClosedAt(now));
-                lastTime = time;
-                lastTick = tick;
-                counted++;
+            if (tick != TickChooser.NONE
+                    && !Objects.equals(timeByTick.get(tick), time)
+                    && Schedule.WALL.allowsAge(tick, time, 6000)) {
+                assertThat(time).isLessThan((tick + 1) * 1000);
+                assertThat(tick).isGreaterThan(Schedule.WALL.lastClosedAt(now));
+                assertThat(timeByTick.put(tick, time)).isNull();
             }
         }
-        assertThat(counted).isGreaterThan(1000);
+        assertThat(List.copyOf(timeByTick.values()))
+                .hasSizeGreaterThan(1000)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void onceAFixHasBeenOvertakenATickIsLeftFreeForTheNextThatIsMissing() {
+        assertThat(List.of(choose(100_000, 100_400), choose(102_000, 102_400), choose(101_000, 104_400)))
+                .containsExactly(100L, 102L, TickChooser.NONE);
+
+        assertThat(List.of(choose(103_000, 104_400), choose(105_000, 105_400), choose(104_000, 107_000)))
+                .containsExactly(104L, 108L, 106L);
+    }
+
+    @Test
+    void aFixThatLeavesTicksFreeIsNotSentEarly() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        LongSupplier clock = () -> 100_000 + (System.nanoTime() - startNanos) / 1_000_000;
+        String status = "{'clock':'wall','tick_ms':1000,'close_delay_ms':500,'now_ms':%d}";
+        List<Long> ticksAhead = new CopyOnWriteArrayList<>();
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestMethod().equals("GET")) {
+                        reply(exchange, 200, status.formatted(clock.getAsLong()));
+                    } else {
+                        JsonNode body = Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class);
+                        ticksAhead.add(body.get("tick").asLong() - clock.getAsLong() / 1000);
+                        reply(exchange, 200, "{'rejected':[]}");
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
+            LatestFixes fixes = new LatestFixes(client, MAX_AGE);
+            long now = clock.getAsLong();
+            LongStream.of(-3500, -4500, 0)
+                    .mapToObj(ago -> fixes.send(List.of(new Fix("cab", 1, 2).madeAt(now + ago))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(ticksAhead).hasSizeGreaterThanOrEqualTo(2).allMatch(ahead -> ahead <= Schedule.MAX_TICKS_AHEAD);
     }
 
     @Test

@@ -1,6 +1,9 @@
 package io.tailwatch.model;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -33,18 +36,24 @@ public final class Names {
 
     /** Gives many names their numbers without making a string of each. Not thread-safe. */
     public static final class Hasher {
+        private static final VarHandle LONGS =
+                MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
         private final MessageDigest sha256 = newDigest();
         private final ByteBuffer digest = ByteBuffer.allocate(sha256.getDigestLength());
 
+        /** As {@link Names#number}. */
+        public long number(String id) {
+            byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+            // An unpaired surrogate has become a question mark, so only the text itself can tell.
+            boolean isWhole = new String(utf8, StandardCharsets.ISO_8859_1).equals(id);
+            long number = isWhole ? numberOfAscii(utf8, 0, utf8.length) : -1;
+            return number >= 0 ? number : Names.number(id);
+        }
+
         /** The number of a name in ASCII that is not all digits. For any other bytes it is -1, and {@link #number} decides. */
         public long numberOfAscii(byte[] bytes, int from, int length) {
-            int all = 0;
-            boolean onlyDigits = true;
-            for (int i = from; i < from + length; i++) {
-                all |= bytes[i];
-                onlyDigits &= bytes[i] >= '0' && bytes[i] <= '9';
-            }
-            if (all < 0 || onlyDigits || length > MAX_CHARS) {
+            if (length > MAX_CHARS || !isAscii(bytes, from, from + length) || areDigits(bytes, from, from + length)) {
                 return -1;
             }
             try {
@@ -54,6 +63,26 @@ public final class Names {
                 throw new IllegalStateException("the buffer has the digest's length", e);
             }
             return numberOf(digest.getLong(0));
+        }
+
+        private static boolean isAscii(byte[] bytes, int from, int to) {
+            long all = 0;
+            int i = from;
+            for (; i + Long.BYTES <= to; i += Long.BYTES) {
+                all |= (long) LONGS.get(bytes, i);
+            }
+            for (; i < to; i++) {
+                all |= bytes[i];
+            }
+            return (all & 0x8080_8080_8080_8080L) == 0;
+        }
+
+        private static boolean areDigits(byte[] bytes, int from, int to) {
+            int i = from;
+            while (i < to && bytes[i] >= '0' && bytes[i] <= '9') {
+                i++;
+            }
+            return i == to;
         }
     }
 

@@ -27,7 +27,11 @@ public final class VehicleNames {
 
     /** A null stands for no name. */
     public static VehicleNames of(@Nullable String... names) {
-        Builder all = new Builder();
+        int chars = 0;
+        for (String name : names) {
+            chars += name == null ? 0 : name.length();
+        }
+        Builder all = new Builder(chars == 0 ? 0 : names.length + 1, chars);
         for (int i = 0; i < names.length; i++) {
             all.set(i, names[i]);
         }

@@ -77,6 +77,7 @@ public final class PositionFields {
     private static final Pattern WORDS = Pattern.compile("[\\p{L} /?-]+");
 
     private final RoadGraph graph;
+    private final Names.Hasher hasher = new Names.Hasher();
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
     private final Map<Field, String> faults = new EnumMap<>(Field.class);
@@ -100,7 +101,9 @@ public final class PositionFields {
     }
 
     public void clear() {
-        faults.clear();
+        if (!faults.isEmpty()) {
+            faults.clear();
+        }
         given.clear();
         bearings.clear();
         vehicleAsGiven = "";
@@ -116,7 +119,7 @@ public final class PositionFields {
         }
         given.add(Field.VEHICLE);
         try {
-            vehicle = Names.number(id);
+            vehicle = hasher.number(id);
             name = Names.nameOf(id);
         } catch (BadInputException noName) {
             vehicleAsGiven = id;
@@ -164,11 +167,18 @@ public final class PositionFields {
     /** The same, for the characters of a JSON number. */
     public void set(Field field, char[] number, int from, int length) {
         boolean isMeasure = field.compareTo(Field.LAT) >= 0 && length <= MAX_CHARS;
-        if (isMeasure && takes(field, NumberInput.parseDouble(number, from, length, true))) {
-            given.add(field);
-        } else {
+        if (!isMeasure || !setIfMeasure(field, NumberInput.parseDouble(number, from, length, true))) {
             set(field, new String(number, from, length));
         }
+    }
+
+    /** The same, for a number that may have been rounded. If it gives false, the field is to be set by its text. */
+    public boolean setIfMeasure(Field field, double value) {
+        boolean isTaken = takes(field, value);
+        if (isTaken) {
+            given.add(field);
+        }
+        return isTaken;
     }
 
     /** False for a value out of range, and for a field that no double may round. */
@@ -262,7 +272,7 @@ public final class PositionFields {
             return;
         }
         try {
-            long number = Names.number(text);
+            long number = hasher.number(text);
             if (name == null && vehicleAgreesWith(number) && (!isRead(Field.VEHICLE_TEXT) || vehicleOfText == number)) {
                 vehicle = number;
                 name = Names.nameOf(text);

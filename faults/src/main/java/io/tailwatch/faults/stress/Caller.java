@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -31,19 +30,12 @@ public final class Caller implements AutoCloseable {
     private final ClientOptions options;
     private final Targets targets = new Targets();
     private final HttpClient http;
-    private final Supplier<List<URI>> servers;
 
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<String, Histogram> microsByAnswer = new ConcurrentSkipListMap<>();
     private final Map<String, LongAdder> counts = new ConcurrentSkipListMap<>();
 
     public Caller(ClientOptions options) {
-        this(options, options::servers);
-    }
-
-    /** @param servers those that may be called now */
-    Caller(ClientOptions options, Supplier<List<URI>> servers) {
-        this.servers = servers;
         this.options = options;
         http = targets.newHttpClient(options);
     }
@@ -113,10 +105,7 @@ public final class Caller implements AutoCloseable {
     }
 
     private URI nextServer() throws ConnectException {
-        List<URI> choice = servers.get();
-        if (choice.isEmpty()) {
-            throw new ConnectException("no server is ready");
-        }
+        List<URI> choice = options.servers();
         return targets.of(choice.get(Math.floorMod(turn.getAndIncrement(), choice.size())));
     }
 

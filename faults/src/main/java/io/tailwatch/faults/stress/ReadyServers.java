@@ -33,8 +33,18 @@ final class ReadyServers implements AutoCloseable {
                 () -> servers.forEach(this::check), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    List<URI> get() {
-        return servers.stream().filter(server -> !unready.contains(server)).toList();
+    /** The server for the connection with this number: its own while that is ready. */
+    URI of(int connection) throws ConnectException {
+        URI own = servers.get(connection % servers.size());
+        if (!unready.contains(own)) {
+            return own;
+        }
+        List<URI> ready =
+                servers.stream().filter(server -> !unready.contains(server)).toList();
+        if (ready.isEmpty()) {
+            throw new ConnectException("no server is ready");
+        }
+        return ready.get(connection / servers.size() % ready.size());
     }
 
     private void check(URI server) {

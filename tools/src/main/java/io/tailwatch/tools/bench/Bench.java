@@ -35,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -142,7 +141,7 @@ public final class Bench {
                 if (workload.reports().areFromPhones()) {
                     sendUploads(traffic);
                 } else {
-                    sendPositions(traffic, sender, threads);
+                    sendPositions(traffic, sender);
                 }
             });
             var _ = start(threads, () -> clock.follow(client, this::noteServersDown));
@@ -183,11 +182,11 @@ public final class Bench {
         return workload.reports() == Reports.EDGES ? edges : batch -> fixes.apply(coordinates.of(batch));
     }
 
-    private void sendPositions(PartTraffic traffic, PositionLoad.Sender sender, Executor threads)
+    private void sendPositions(PartTraffic traffic, PositionLoad.Sender sender)
             throws InterruptedException {
         boolean isCostly = workload.names() || workload.reports() != Reports.EDGES;
         new PositionLoad(
-                        isCostly ? inParallel(sender, threads) : sender,
+                        isCostly ? inParallel(sender) : sender,
                         schedule,
                         clock,
                         workload.batchSize(),
@@ -203,8 +202,8 @@ public final class Bench {
     }
 
     /** Writing a city's names takes more than a core, since each is a cache miss. */
-    private static PositionLoad.Sender inParallel(PositionLoad.Sender sender, Executor threads) {
-        return batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(sender::send, threads);
+    private static PositionLoad.Sender inParallel(PositionLoad.Sender sender) {
+        return batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(sender::send, Thread::startVirtualThread);
     }
 
     private static Future<?> start(ExecutorService threads, Job job) {

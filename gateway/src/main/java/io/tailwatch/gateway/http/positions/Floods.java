@@ -179,6 +179,7 @@ final class Floods {
         private final Attribute<Standing> standing;
         private final long statedBytes;
         private final boolean suspect;
+        private boolean hasJoined;
         private volatile int bytes;
         private volatile Backlogs.@Nullable Backlog backlog;
 
@@ -201,10 +202,13 @@ final class Floods {
             bytes = size;
         }
 
-        /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. */
+        /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. Only the first call counts. */
         void joinBacklog() {
             synchronized (Floods.this) {
-                backlog = backlogs.admit(program, bytes, nanos.getAsLong());
+                if (!hasJoined) {
+                    hasJoined = true;
+                    backlog = backlogs.admit(program, bytes, nanos.getAsLong());
+                }
             }
         }
 

@@ -139,7 +139,7 @@ public final class PositionRoutes {
         return switch (format) {
             case BINARY -> CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick));
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
-            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick, this::runningTick);
+            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), onTick).place(snapper, this::runningTick);
         };
     }
 
