@@ -134,7 +134,8 @@ public final class TickChooser {
             if (nowMillis - timeMillis <= maxAgeMillis) {
                 long most = Math.min(MOST_PATIENCE_MILLIS, maxAgeMillis);
                 patienceMillis = Math.max(patienceMillis, (double) Math.min(most, nowMillis - timeMillis));
-                periodMillis = Math.min(periodMillis, (double) Math.max(nextMillis - timeMillis, schedule.tickMillis()));
+                periodMillis =
+                        Math.min(periodMillis, (double) Math.max(nextMillis - timeMillis, schedule.tickMillis()));
             }
         }
 

@@ -18,8 +18,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -95,11 +95,11 @@ class LatestFixesTest {
     void aFixThatLeavesTicksFreeIsNotSentEarly() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         LongSupplier clock = () -> 100_000 + (System.nanoTime() - startNanos) / 1_000_000;
-        String status = "{'clock':'wall','tick_ms':1000,'close_delay_ms':500,'now_ms':%d}";
+        String status = "{'clock':'wall','tick_ms':1000,'close_delay_ms':500,'now_ms':";
         List<Long> ticksAhead = new CopyOnWriteArrayList<>();
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (exchange.getRequestMethod().equals("GET")) {
-                        reply(exchange, 200, status.formatted(clock.getAsLong()));
+                        reply(exchange, 200, status + clock.getAsLong() + "}");
                     } else {
                         JsonNode body = Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class);
                         ticksAhead.add(body.get("tick").asLong() - clock.getAsLong() / 1000);

@@ -76,7 +76,8 @@ class SendingNamesTest {
     void aNameStaysTextInJson() {
         for (byte[] body : List.of(
                 PositionsJsonWriter.write(batchOf(AWKWARD)),
-                PositionsJsonWriter.write(new Payload.AtCoordinates(new CoordinateBatch(7, List.of(new CoordinateBatch.Fix(AWKWARD, 1, 2))))))) {
+                PositionsJsonWriter.write(new Payload.AtCoordinates(
+                        new CoordinateBatch(7, List.of(new CoordinateBatch.Fix(AWKWARD, 1, 2))))))) {
             JsonNode position = Json.read(body, JsonNode.class).at("/positions/0");
             assertThat(position.path("vehicle_name").asText()).isEqualTo(AWKWARD);
             assertThat(position.path("vehicle").asLong()).isEqualTo(Names.number(AWKWARD));

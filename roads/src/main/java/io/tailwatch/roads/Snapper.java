@@ -1,5 +1,6 @@
 package io.tailwatch.roads;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ public final class Snapper {
 
     /** The cache lines of so many fixes are fetched at once. */
     private static final int FETCH = 64;
+
+    /** A listed cell's level, row and column, and the turns round the globe at which a fix sees it. */
+    private static final int CELL_VALUES = 4;
 
     /** Distances are compared in these steps, so that rounding errors do not decide between lines that overlap. */
     private static final double STEPS_PER_METRE = 1e6;
@@ -41,8 +45,9 @@ public final class Snapper {
      */
     public long[] snapAll(List<Fix> fixes) {
         long[] points = new long[fixes.size()];
-        Search[] searches = new Search[FETCH];
-        int[] found = new int[FETCH];
+        Search[] searches = new Search[Math.min(FETCH, points.length)];
+        int[] found = new int[searches.length];
+        IntArrayList cells = new IntArrayList(2 * CELL_VALUES * searches.length);
         for (int from = 0; from < points.length; from += FETCH) {
             int count = Math.min(FETCH, points.length - from);
             for (int i = 0; i < count; i++) {
@@ -62,11 +67,31 @@ public final class Snapper {
             for (int i = 0; i < count; i++) {
                 points[from + i] += lines.fetch(found[i]);
             }
+            cells.clear();
             for (int i = 0; i < count; i++) {
-                points[from + i] = searches[i].findBest();
+                found[i] = searches[i].listCells(cells, REACH_METRES + ASKEW_METRES);
+            }
+            points[from] += fetch(cells);
+            for (int i = 0; i < count; i++) {
+                searches[i].scan(cells, i == 0 ? 0 : found[i - 1], found[i]);
+                points[from + i] = searches[i].best;
             }
         }
         return points;
+    }
+
+    /** Brings the listed cells' entries into the cache, and gives nothing of use. */
+    private long fetch(IntArrayList cells) {
+        int[] listed = cells.elements();
+        int[] starts = new int[cells.size() / CELL_VALUES];
+        for (int i = 0, at = 0; i < starts.length; i++, at += CELL_VALUES) {
+            starts[i] = grid.start(LineGrid.cell(listed[at], listed[at + 1], listed[at + 2]));
+        }
+        long sum = 0;
+        for (int start : starts) {
+            sum += grid.fetch(start);
+        }
+        return sum;
     }
 
     /** The {@link Point}, or {@link Point#NONE} if no road is near or these are not coordinates. */
@@ -134,15 +159,21 @@ public final class Snapper {
         }
 
         long findBest() {
-            if (Math.abs(lat) <= 90
-                    && Math.abs(fix.lon()) <= 180
-                    && graph.whyNoSnapping().isEmpty()) {
-                within(REACH_METRES + ASKEW_METRES);
-            }
+            within(REACH_METRES + ASKEW_METRES);
             return best;
         }
 
         void within(double metres) {
+            IntArrayList cells = new IntArrayList();
+            scan(cells, 0, listCells(cells, metres));
+        }
+
+        /** Tries the guess, and adds the cells in which a road could still beat it. Gives the list's new size. */
+        int listCells(IntArrayList cells, double metres) {
+            if (!(Math.abs(lat) <= 90 && Math.abs(fix.lon()) <= 180)
+                    || graph.whyNoSnapping().isPresent()) {
+                return cells.size();
+            }
             limitTo(metres * STEPS_PER_METRE);
             if (guessed >= 0) {
                 consider(guessed);
@@ -151,10 +182,11 @@ public final class Snapper {
                 lon = fix.lon() + 360 * turns;
                 for (int level = 0; level < grid.levels() && grid.reaches(lon, limitEast); level++) {
                     if (grid.isNear(level, lat, lon, limitNorth, limitEast)) {
-                        visit(level, turns == 0 ? guessed : -1, turns == 0 && level == 0);
+                        listCells(cells, level, turns);
                     }
                 }
             }
+            return cells.size();
         }
 
         private void limitTo(double steps) {
@@ -166,24 +198,32 @@ public final class Snapper {
             limitEast = Math.min(metres / metresPerDegreeEast + LineGrid.SLACK_DEGREES, 720);
         }
 
-        private void visit(int level, int considered, boolean hasGuessedCell) {
-            for (int row = LineGrid.indexOf(level, lat - limitNorth);
-                    row <= LineGrid.indexOf(level, lat + limitNorth);
-                    row++) {
-                for (int column = LineGrid.indexOf(level, lon - limitEast);
-                        column <= LineGrid.indexOf(level, lon + limitEast);
-                        column++) {
-                    if (hasGuessedCell
-                            && scan.othersMetres() > limitMetres
-                            && row == LineGrid.indexOf(0, lat)
-                            && column == LineGrid.indexOf(0, lon)) {
-                        continue;
+        private void listCells(IntArrayList cells, int level, int turns) {
+            boolean isOwnCellDone = turns == 0 && level == 0 && scan.othersMetres() > limitMetres;
+            int lastRow = LineGrid.indexOf(level, lat + limitNorth);
+            int firstColumn = LineGrid.indexOf(level, lon - limitEast);
+            int lastColumn = LineGrid.indexOf(level, lon + limitEast);
+            for (int row = LineGrid.indexOf(level, lat - limitNorth); row <= lastRow; row++) {
+                for (int column = firstColumn; column <= lastColumn; column++) {
+                    if (!isOwnCellDone || row != LineGrid.indexOf(0, lat) || column != LineGrid.indexOf(0, lon)) {
+                        cells.add(level);
+                        cells.add(row);
+                        cells.add(column);
+                        cells.add(turns);
                     }
-                    startScan(level, row, column);
-                    for (int edge = scan.nextWithin(limitMetres); edge >= 0; edge = scan.nextWithin(limitMetres)) {
-                        if (edge != considered) {
-                            consider(edge);
-                        }
+                }
+            }
+        }
+
+        void scan(IntArrayList cells, int from, int to) {
+            int[] listed = cells.elements();
+            for (int at = from; at < to; at += CELL_VALUES) {
+                int turns = listed[at + 3];
+                lon = fix.lon() + 360 * turns;
+                startScan(listed[at], listed[at + 1], listed[at + 2]);
+                for (int edge = scan.nextWithin(limitMetres); edge >= 0; edge = scan.nextWithin(limitMetres)) {
+                    if (edge != guessed || turns != 0) {
+                        consider(edge);
                     }
                 }
             }

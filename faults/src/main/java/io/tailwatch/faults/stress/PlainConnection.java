@@ -74,7 +74,9 @@ final class PlainConnection implements AutoCloseable {
         boolean isLast = false;
         int length = -1;
         for (String line = line(); !line.isEmpty(); line = line()) {
-            length = line.startsWith(LENGTH) ? Integer.parseInt(line.substring(LENGTH.length()).strip()) : length;
+            length = line.startsWith(LENGTH)
+                    ? Integer.parseInt(line.substring(LENGTH.length()).strip())
+                    : length;
             isLast |= line.equals("connection: close");
         }
         byte[] reply = in.readNBytes(Math.max(0, length));

@@ -182,8 +182,7 @@ public final class Bench {
         return workload.reports() == Reports.EDGES ? edges : batch -> fixes.apply(coordinates.of(batch));
     }
 
-    private void sendPositions(PartTraffic traffic, PositionLoad.Sender sender)
-            throws InterruptedException {
+    private void sendPositions(PartTraffic traffic, PositionLoad.Sender sender) throws InterruptedException {
         boolean isCostly = workload.names() || workload.reports() != Reports.EDGES;
         new PositionLoad(
                         isCostly ? inParallel(sender) : sender,
@@ -203,7 +202,8 @@ public final class Bench {
 
     /** Writing a city's names takes more than a core, since each is a cache miss. */
     private static PositionLoad.Sender inParallel(PositionLoad.Sender sender) {
-        return batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(sender::send, Thread::startVirtualThread);
+        return batch ->
+                CompletableFuture.completedFuture(batch).thenComposeAsync(sender::send, Thread::startVirtualThread);
     }
 
     private static Future<?> start(ExecutorService threads, Job job) {

@@ -116,12 +116,12 @@ public final class PositionLoad {
         for (int i = 0; i < batches; i++) {
             int from = i * batchSize;
             PositionBatch batch = positions.slice(from, Math.min(positions.size(), from + batchSize));
-            long dueMicros = positions.tick() * tickMicros + tickMicros * i / batches;
+            long dueMicros = inStep(positions.tick() * tickMicros + tickMicros * i / batches);
             sleepUntil(dueMicros);
             sentBatches++;
             if (mobileDelay) {
-                long leaves =
-                        dueMicros + (long) (MOBILE_MEDIAN_MICROS * Math.exp(MOBILE_DEVIATION * random.nextGaussian()));
+                long leaves = inStep(
+                        dueMicros + (long) (MOBILE_MEDIAN_MICROS * Math.exp(MOBILE_DEVIATION * random.nextGaussian())));
                 // On the timer's own thread, since the common pool may be busy generating.
                 CompletableFuture.delayedExecutor(leaves - nowMicros(), TimeUnit.MICROSECONDS, Runnable::run)
                         .execute(() -> send(batch, from, leaves));
@@ -130,6 +130,11 @@ public final class PositionLoad {
             }
         }
         throwAnyFailure();
+    }
+
+    /** Whole milliseconds, since waking for each of many small batches would cost more than sending it. */
+    private static long inStep(long micros) {
+        return micros - Math.floorMod(micros, 1000);
     }
 
     private void send(PositionBatch batch, int from, long dueMicros) {

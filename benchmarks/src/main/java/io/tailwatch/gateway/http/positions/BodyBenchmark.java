@@ -50,10 +50,10 @@ public final class BodyBenchmark {
 
     private void run() {
         var snapper = CompletableFuture.completedFuture(new Snapper(graph));
-        Function<byte[], CheckedPositions> json = body -> PositionsJson.read(
-                        Body.of(body), graph, Schedule.WALL, _ -> {})
-                .place(snapper, CompletableFuture::new)
-                .join();
+        Function<byte[], CheckedPositions> json =
+                body -> PositionsJson.read(Body.of(body), graph, Schedule.WALL, _ -> {})
+                        .place(snapper, CompletableFuture::new)
+                        .join();
         time("binary", this::binary, body -> CheckedPositions.ofBinary(Body.of(body), graph, _ -> {}));
         time("edges in JSON", () -> json(this::onEdge), json);
         time("coordinates", () -> json(this::near), json);

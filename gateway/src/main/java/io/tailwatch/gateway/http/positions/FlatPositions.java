@@ -152,7 +152,8 @@ final class FlatPositions {
         } else if (kind == Kind.STRING && field == Field.VEHICLE) {
             fields.setVehicle(in.text());
         } else if (kind != Kind.DECIMAL || !fields.setIfMeasure(field, in.value())) {
-            fields.set(field, field == Field.VEHICLE_NAME ? in.text() : text(kind).strip());
+            fields.set(
+                    field, field == Field.VEHICLE_NAME ? in.text() : text(kind).strip());
         }
     }
 

@@ -83,7 +83,8 @@ record OwnTime(Form form, double value) {
         return switch (in.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> of(in.getDoubleValue());
-            case START_OBJECT -> in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in).unlessNone();
+            case START_OBJECT ->
+                in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in).unlessNone();
             case START_ARRAY -> in.nextToken() == JsonToken.END_ARRAY ? null : ofList(in);
             default -> of(name, in.getText());
         };

@@ -170,8 +170,9 @@ final class StatedBatch {
             throw new Refusal(400, "tick is missing; only a batch with " + MAX_AGE + " may leave it out");
         }
         PositionBatch batch = positions.build();
-        long[] points =
-                fixes.size() == batch.size() ? new long[batch.size()] : graph.points(batch.edgeIds(), batch.offsetsDm());
+        long[] points = fixes.size() == batch.size()
+                ? new long[batch.size()]
+                : graph.points(batch.edgeIds(), batch.offsetsDm());
         CompletableFuture<long[]> placed = fixes.isEmpty()
                 ? CompletableFuture.completedFuture(points)
                 : snapper.thenApply(ready -> snap(ready, points));

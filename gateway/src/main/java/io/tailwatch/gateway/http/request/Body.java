@@ -23,7 +23,14 @@ public final class Body extends InputStream {
     }
 
     public static Body of(byte[] bytes) {
-        return new Body(List.of(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes))));
+        return of(bytes, 0);
+    }
+
+    public static Body of(byte[] bytes, int from) {
+        Body body = new Body(List.of(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes))));
+        body.readOfFirst = from;
+        body.left -= from;
+        return body;
     }
 
     /** All that is unread. */

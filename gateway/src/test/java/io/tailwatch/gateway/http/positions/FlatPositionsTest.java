@@ -34,13 +34,14 @@ class FlatPositionsTest {
                             + " max_age_ms positions other a_rather_long_name_of_no_meaning l\\u0061t höhe")
                     .split(" "));
 
-    private static final List<String> VALUES = List.of(("0 -0 -0.0 1 -1 7 01 1. .5 - +1 1e2 1.5E-3 12.34 500 500.01 361 NaN"
-                    + " 9223372036854775807 9223372036854775808 18446744073709551617 -9223372036854775809 1800000000"
-                    + " 1800000000250 1800000000.25 0.12345678901234567 true false null nul nullx [] {} [1,{}]"
-                    + " {'seconds':1800000000} '' '\t' '7' '007' 'cab' 'west' 'a\\'b' '\\ud800' '京A' 'why?'"
-                    + " '2027-01-15T08:00:00.5Z' '2027-01-15T08:00:00' '123e4567-e89b-12d3-a456-426614174000'")
-            .replace('\'', '"')
-            .split(" "));
+    private static final List<String> VALUES =
+            List.of(("0 -0 -0.0 1 -1 7 01 1. .5 - +1 1e2 1.5E-3 12.34 500 500.01 361 NaN"
+                            + " 9223372036854775807 9223372036854775808 18446744073709551617 -9223372036854775809 1800000000"
+                            + " 1800000000250 1800000000.25 0.12345678901234567 true false null nul nullx [] {} [1,{}]"
+                            + " {'seconds':1800000000} '' '\t' '7' '007' 'cab' 'west' 'a\\'b' '\\ud800' '京A' 'why?'"
+                            + " '2027-01-15T08:00:00.5Z' '2027-01-15T08:00:00' '123e4567-e89b-12d3-a456-426614174000'")
+                    .replace('\'', '"')
+                    .split(" "));
 
     private final Random random = new Random(1);
 
