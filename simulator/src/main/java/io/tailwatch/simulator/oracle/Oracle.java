@@ -76,7 +76,8 @@ public final class Oracle {
         return answer(query, tick, node -> new ShortestPaths(graph, new int[] {node}, ceilingDm + 1).distancesDm());
     }
 
-    private Result answer(Query query, long tick, Function<Integer, long[]> search) {
+    /** The same, for a caller that keeps the searches. They give a node's distance to every node, as far as some ceiling. */
+    public Result answer(Query query, long tick, Function<Integer, long[]> search) {
         Recording.Excerpt past = recording.excerpt(query.measure().oldestNeededBy(tick, window), tick, query.rider());
         long[] path = new long[window];
         int rider = past.wantedColumn();

@@ -1,17 +1,20 @@
 package io.tailwatch.tools.archive;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
+import java.util.zip.Inflater;
 
 /** The JDK's deflate, on arrays. */
 final class Deflation {
+    private static final int USUAL_GAIN = 3;
+
     private Deflation() {}
 
     static byte[] ofText(byte[] plain) {
@@ -37,8 +40,21 @@ final class Deflation {
     }
 
     static byte[] undo(byte[] packed) throws IOException {
-        try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
-            return in.readAllBytes();
+        try (Inflater inflater = new Inflater()) {
+            inflater.setInput(packed);
+            byte[] plain = new byte[USUAL_GAIN * packed.length];
+            int size = 0;
+            while (!inflater.finished()) {
+                plain = size < plain.length ? plain : Arrays.copyOf(plain, 2 * size + 1);
+                int more = inflater.inflate(plain, size, plain.length - size);
+                if (more == 0 && !inflater.finished()) {
+                    throw new EOFException("deflated bytes are cut short");
+                }
+                size += more;
+            }
+            return Arrays.copyOf(plain, size);
+        } catch (DataFormatException e) {
+            throw new IOException(e);
         }
     }
 }

@@ -4,6 +4,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.tools.archive.Lineage.History;
+import io.tailwatch.tools.archive.SeriesReader.Selected;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** The positions that one cluster's results of some ticks are made from. Making it refuses unless the archive has them all, or gaps are allowed. */
 final class Evidence {
@@ -128,27 +129,31 @@ final class Evidence {
         return most;
     }
 
-    /** Visits every one of these ticks, in order. From any thread. */
-    void read(long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
+    /** Visits every one of these ticks in order, with how many positions it has in all. From any thread. */
+    void read(Run ticks, Selection wanted, ObjIntConsumer<PositionBatch> visitor) throws IOException {
         for (Source source : sources) {
-            read(
-                    source,
-                    Math.max(fromTick, source.ticks().first()),
-                    Math.min(untilTick, source.ticks().last()),
-                    visitor);
+            long fromTick = Math.max(ticks.first(), source.ticks().first());
+            read(source, fromTick, Math.min(ticks.last(), source.ticks().last()), wanted, visitor);
         }
     }
 
-    private void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor)
+    private void read(
+            Source source, long fromTick, long untilTick, Selection wanted, ObjIntConsumer<PositionBatch> visitor)
             throws IOException {
         List<SeriesReader> shards = new ArrayList<>();
-        try (SeriesReader whole = new SeriesReader(source.files().get(Series.WHOLE_TICKS))) {
+        try (SeriesReader whole = new SeriesReader(source.files().get(Series.WHOLE_TICKS), wanted)) {
             for (int shard = 0; shard < Math.max(1, source.history().origin().shards()); shard++) {
-                shards.add(new SeriesReader(source.files().get(Series.ofShard(shard))));
+                shards.add(new SeriesReader(source.files().get(Series.ofShard(shard)), wanted));
             }
             for (long tick = fromTick; tick <= untilTick; tick++) {
-                Optional<PositionBatch> ofEarlierFormat = whole.read(tick);
-                visitor.accept(ofEarlierFormat.isPresent() ? ofEarlierFormat.get() : join(source, shards, tick));
+                Optional<Selected> ofEarlierFormat = whole.read(tick);
+                List<Selected> parts = ofEarlierFormat.isPresent()
+                        ? List.of(ofEarlierFormat.get())
+                        : ofShards(source, shards, tick, wanted);
+                visitor.accept(
+                        PositionBatch.join(
+                                tick, parts.stream().map(Selected::positions).toList()),
+                        parts.stream().mapToInt(Selected::all).sum());
             }
         } finally {
             for (SeriesReader shard : shards) {
@@ -157,19 +162,19 @@ final class Evidence {
         }
     }
 
-    private PositionBatch join(Source source, List<SeriesReader> shards, long tick) {
-        return PositionBatch.join(tick, Parallel.map(shards.size(), shard -> {
-            Optional<PositionBatch> whole = shards.get(shard).read(tick);
-            return whole.isPresent() ? whole.get() : part(source, shard, tick);
-        }));
+    private List<Selected> ofShards(Source source, List<SeriesReader> shards, long tick, Selection wanted) {
+        return Parallel.map(shards.size(), shard -> {
+            Optional<Selected> whole = shards.get(shard).read(tick);
+            return whole.isPresent() ? whole.get() : part(source, shard, tick, wanted);
+        });
     }
 
-    private PositionBatch part(Source source, int shard, long tick) throws IOException {
+    private Selected part(Source source, int shard, long tick, Selection wanted) throws IOException {
         if (!lacking.contains(tick)) {
             throw new IOException("files of " + source.history().folder().path() + " changed while they were read");
         }
-        try (SeriesReader parts = new SeriesReader(source.files().get(Series.ofParts(shard)))) {
-            return parts.read(tick).orElseGet(() -> new PositionBatch.Builder(tick).build());
+        try (SeriesReader parts = new SeriesReader(source.files().get(Series.ofParts(shard)), wanted)) {
+            return parts.read(tick).orElseGet(() -> new Selected(new PositionBatch.Builder(tick).build(), 0));
         }
     }
 }

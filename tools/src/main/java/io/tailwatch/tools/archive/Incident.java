@@ -24,7 +24,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** One query's results over some ticks, worked out again from an archive by scoring every vehicle. */
+/** One query's results over some ticks, worked out again from an archive. */
 public final class Incident {
     /** A stretch of ticks that is scored on a thread of its own also reads two or three windows before it, so it is no shorter. */
     private static final long LEAST_WINDOWS_A_STRETCH = 8;
@@ -172,22 +172,9 @@ public final class Incident {
     }
 
     private List<Result> results(Part part, Run stretch, Runnable afterEach) throws IOException {
-        int window = part.origin().window();
-        Scorer scores = new NamingScorer(
-                query.measure() == Measure.TRAIL
-                        ? new TrailScorer(part.graph(), window, query)
-                        : new RunningScores(part.graph(), window, query),
-                window,
-                query);
-        List<Result> results = new ArrayList<>();
-        part.evidence().read(part.origin().oldestNeededBy(stretch.first(), query.measure()), stretch.last(), tick -> {
-            scores.add(tick);
-            if (tick.tick() >= stretch.first()) {
-                results.add(marked(part, scores.result()));
-                afterEach.run();
-            }
-        });
-        return results;
+        return RideScores.of(part.evidence(), part.graph(), part.origin(), query, stretch, afterEach).stream()
+                .map(result -> marked(part, result))
+                .toList();
     }
 
     private Result marked(Part part, Result result) {
@@ -216,12 +203,11 @@ public final class Incident {
             List<Run> stretches = stretches(part, new Run(first, part.ticks().last()));
             Parallel.map(stretches.size(), i -> {
                         List<Excerpt> wanted = new ArrayList<>();
-                        Run stretch = stretches.get(i);
                         part.evidence()
                                 .read(
-                                        stretch.first(),
-                                        stretch.last(),
-                                        tick -> wanted.add(new Excerpt(paths.wantedOf(tick), tick.size())));
+                                        stretches.get(i),
+                                        Selection.of(paths::hasTrackOf),
+                                        (tick, all) -> wanted.add(new Excerpt(paths.wantedOf(tick), all)));
                         return wanted;
                     })
                     .forEach(ticks -> ticks.forEach(tick -> {

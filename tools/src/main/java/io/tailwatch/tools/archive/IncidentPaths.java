@@ -93,6 +93,11 @@ final class IncidentPaths {
         }
     }
 
+    /** On any thread. */
+    boolean hasTrackOf(long vehicle) {
+        return tracks.containsKey(vehicle);
+    }
+
     /** A vehicle's positions from the window in which it was first listed until it was last. On any thread. */
     PositionBatch wantedOf(PositionBatch tick) {
         return tick.select(IntStream.range(0, tick.size())

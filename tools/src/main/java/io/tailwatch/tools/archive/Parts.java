@@ -16,8 +16,9 @@ final class Parts {
     static boolean keep(ArchiveFolder folder, int shard, PositionBatch part) throws IOException {
         Path file = folder.file(Series.ofParts(shard), part.tick());
         if (Files.exists(file)) {
-            try (var kept = new SeriesReader(new Series(new TreeMap<>(Map.of(part.tick(), file))))) {
-                if (kept.read(part.tick()).map(PositionBatch::size).orElse(0) >= part.size()) {
+            try (var kept =
+                    new SeriesReader(new Series(new TreeMap<>(Map.of(part.tick(), file))), Selection.of(_ -> false))) {
+                if (kept.read(part.tick()).map(SeriesReader.Selected::all).orElse(0) >= part.size()) {
                     return false;
                 }
             }

@@ -34,6 +34,7 @@ final class RunningScores implements Scorer {
     private final RoadGraph graph;
     private final int window;
     private final Query query;
+    private final long horizonDm;
     private final Map<Integer, long[]> searches = new HashMap<>();
     private final Long2IntOpenHashMap columnOf = new Long2IntOpenHashMap();
     private final IntArrayList unusedColumns = new IntArrayList();
@@ -53,6 +54,12 @@ final class RunningScores implements Scorer {
     private long tick;
 
     RunningScores(RoadGraph graph, int window, Query query) {
+        this(graph, window, query, Long.MAX_VALUE);
+    }
+
+    /** @param horizonDm a distance from this on may be understated, as far as this */
+    RunningScores(RoadGraph graph, int window, Query query, long horizonDm) {
+        this.horizonDm = horizonDm;
         this.graph = graph;
         this.window = window;
         this.query = query;
@@ -165,6 +172,14 @@ final class RunningScores implements Scorer {
                         .toArray());
     }
 
+    /** Whether no listed vehicle's score in the last tick's result is understated. Any other's can only be higher. */
+    boolean isExact(Result result) {
+        return Arrays.stream(result.vehicles())
+                .mapToInt(columnOf::get)
+                .allMatch(column -> IntStream.range(0, window)
+                        .allMatch(row -> rider.get(row).distanceTo(slots[row][column]) < horizonDm));
+    }
+
     private void scoreAfresh(int riderColumn) {
         Arrays.fill(scores, 0);
         for (long[] points : slots) {
@@ -178,7 +193,8 @@ final class RunningScores implements Scorer {
         if (!searches.containsKey(node) && (long) searches.size() * graph.nodeCount() > REMEMBERED_DISTANCES) {
             searches.clear();
         }
-        return searches.computeIfAbsent(node, from -> new ShortestPaths(graph, from).distancesDm());
+        return searches.computeIfAbsent(
+                node, from -> new ShortestPaths(graph, new int[] {from}, horizonDm).distancesDm());
     }
 
     private int newColumn(long vehicle) {

@@ -3,12 +3,15 @@ package io.tailwatch.tools.archive;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,20 @@ final class TickCodec {
     /** Empty until a vehicle has one. */
     private @Nullable String[] names = {};
 
+    private final Selection wanted;
+
+    /** The numbers of the vehicles that are decoded, in rising order. */
+    private final IntArrayList wantedNumbers = new IntArrayList();
+
+    private final BitSet isWanted = new BitSet();
+
     TickCodec() {
+        this(Selection.ALL);
+    }
+
+    /** For reading. */
+    TickCodec(Selection wanted) {
+        this.wanted = wanted;
         numbers.defaultReturnValue(-1);
     }
 
@@ -116,8 +132,12 @@ final class TickCodec {
     private void readNames(ByteReader news) {
         for (int number = 0; news.hasMore(); ) {
             number += (int) news.signed();
-            String name = news.text();
-            names[number] = name.isEmpty() ? null : name;
+            if (isWanted.get(number)) {
+                String name = news.text();
+                names[number] = name.isEmpty() ? null : name;
+            } else {
+                news.skip(news.unsignedInt());
+            }
         }
     }
 
@@ -126,17 +146,18 @@ final class TickCodec {
         return new ByteReader(bytes).unsignedInt();
     }
 
-    /** The positions come in the order in which their vehicles first appeared. */
+    /** The wanted positions, in the order in which their vehicles first appeared. */
     PositionBatch decode(long tick, byte[] bytes) throws IOException {
         ByteReader in = new ByteReader(bytes);
-        int size = in.unsignedInt();
-        ByteReader ids = new ByteReader(Deflation.undo(in.block()));
+        in.unsignedInt();
+        readVehicles(new ByteReader(Deflation.undo(in.block())));
+        var batch = new PositionBatch.Builder(tick);
+        if (wantedNumbers.isEmpty()) {
+            return batch.build();
+        }
         ByteReader codes = new ByteReader(Deflation.undo(in.block()));
         ByteReader newEdges = new ByteReader(Deflation.undo(in.block()));
         ByteReader newOffsets = new ByteReader(Deflation.undo(in.block()));
-        while (ids.hasMore()) {
-            vehicles.add(newestVehicle() + ids.signed());
-        }
         makeRoom();
         if (in.hasMore() || names.length > 0) {
             makeRoomForNames();
@@ -144,27 +165,57 @@ final class TickCodec {
         if (in.hasMore()) {
             readNames(new ByteReader(Deflation.undo(in.block())));
         }
-        PositionBatch batch = new PositionBatch(
-                tick, new long[size], new int[size], new int[size], new String[names.length > 0 ? size : 0]);
-        for (int number = 0, i = 0; number < vehicles.size(); number++) {
-            long code = codes.unsigned();
-            if (code == SILENT) {
-                continue;
+        IntPredicate isWantedEdge = wanted.edgesAt().apply(tick);
+        for (int i = 0, next = 0; i < wantedNumbers.size(); i++) {
+            int number = wantedNumbers.getInt(i);
+            if (number > next) {
+                int turns = pass(codes, number - next);
+                pass(newEdges, turns);
+                pass(newOffsets, turns);
             }
+            next = number + 1;
+            long code = codes.unsigned();
             if (code == ON_ANOTHER_EDGE) {
                 enter(number, newEdges.unsignedInt(), newOffsets.unsignedInt());
-            } else {
+            } else if (code != SILENT) {
                 long change = ((code - FIRST_MOVE) >>> 1) ^ -((code - FIRST_MOVE) & 1);
                 moveAlong(number, (int) (change + offsets[number] + speeds[number]));
             }
-            batch.vehicles()[i] = vehicles.getLong(number);
-            if (names.length > 0) {
-                batch.names()[i] = names[number];
+            if (code != SILENT && isWantedEdge.test(edges[number])) {
+                batch.add(
+                        vehicles.getLong(number),
+                        names.length > 0 ? names[number] : null,
+                        edges[number],
+                        offsets[number]);
             }
-            batch.edgeIds()[i] = edges[number];
-            batch.offsetsDm()[i++] = offsets[number];
         }
-        return batch;
+        return batch.build();
+    }
+
+    private void readVehicles(ByteReader ids) {
+        while (ids.hasMore()) {
+            vehicles.add(newestVehicle() + ids.signed());
+            if (wanted.vehicles().test(newestVehicle())) {
+                wantedNumbers.add(vehicles.size() - 1);
+                isWanted.set(vehicles.size() - 1);
+            }
+        }
+    }
+
+    /** Passes over so many varints with no branch to guess, and counts those that are {@link #ON_ANOTHER_EDGE}. */
+    private static int pass(ByteReader column, int count) {
+        byte[] bytes = column.array();
+        int start = column.skip(0);
+        int at = start;
+        int turns = 0;
+        for (int left = count, continues = 0; left > 0; at++) {
+            int next = bytes[at] & 0xFF;
+            turns += ((next ^ ON_ANOTHER_EDGE) + continues - 1) >>> 31;
+            continues = next >>> 7;
+            left -= 1 - continues;
+        }
+        column.skip(at - start);
+        return turns;
     }
 
     private long newestVehicle() {
