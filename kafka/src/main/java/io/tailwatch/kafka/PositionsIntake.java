@@ -22,6 +22,7 @@ final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
 
     private final @Nullable Duration maxAge;
+    private final long holdMillis;
     private final Position.Reader reader;
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
@@ -35,12 +36,13 @@ final class PositionsIntake implements Intake {
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
         maxAge = PositionsSink.maxAge(settings);
+        holdMillis = settings.getLong(PositionsSink.HOLD_MS);
         reader = new Position.Reader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
         time = new ClusterTime(settings);
-        shipments = new Shipments(client, tally, maxAge);
+        shipments = new Shipments(client, tally, maxAge, holdMillis);
         replayBacklog = new ReplayBacklog(context::offset, tally);
         skipper = new BacklogSkipper(ends, replayBacklog, shipments::timelySurplus);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
@@ -105,7 +107,7 @@ final class PositionsIntake implements Intake {
     private long tickOf(Position position, Schedule schedule) {
         Long written = position.record().timestamp();
         return schedule.tickAt(
-                maxAge == null || written == null ? position.millis() : Math.max(written, position.millis()));
+                maxAge == null || holdMillis > 0 || written == null ? position.millis() + holdMillis : Math.max(written, position.millis()));
     }
 
     private @Nullable Position read(SinkRecord record, Schedule schedule) {

@@ -4,6 +4,7 @@ import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.connect.connector.Task;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class PositionsSink extends SinkConnector {
     static final String MAX_AGE_MS = "tailwatch.max.age.ms";
     static final String CARRY_MS = "tailwatch.carry.late.ms";
+
+    /**
+     * With 4,000, 99% of uploads count from phones whose uploads overtake each other, against 83%, and none moves its device back. It is
+     * off since it makes every place that much older: turn it on for such phones. See journal/fixes-as-they-come.md.
+     */
+    static final String HOLD_MS = "tailwatch.hold.ms";
+
+    private static final long LONGEST_HOLD_MILLIS = 30_000;
+
     static final String SKIP_BACKLOG = "tailwatch.skip.backlog";
 
     private Map<String, String> given = Map.of();
@@ -47,6 +57,14 @@ public final class PositionsSink extends SinkConnector {
                         Importance.LOW,
                         "An earlier name of " + MAX_AGE_MS + ".")
                 .define(
+                        HOLD_MS,
+                        ConfigDef.Type.LONG,
+                        0L,
+                        ConfigDef.Range.between(0, LONGEST_HOLD_MILLIS),
+                        Importance.MEDIUM,
+                        "Saves each position this long after its own time, so that those which overtake each other keep their"
+                                + " order. It takes the place of " + MAX_AGE_MS + ".")
+                .define(
                         SKIP_BACKLOG,
                         ConfigDef.Type.BOOLEAN,
                         true,
@@ -56,8 +74,12 @@ public final class PositionsSink extends SinkConnector {
 
     /** Null if a position counts only for its own tick. */
     static @Nullable Duration maxAge(Settings settings) {
-        long millis = settings.getLong(MAX_AGE_MS) > 0 ? settings.getLong(MAX_AGE_MS) : settings.getLong(CARRY_MS);
-        return millis == 0 ? null : Duration.ofMillis(millis);
+        return Stream.of(HOLD_MS, MAX_AGE_MS, CARRY_MS)
+                .map(settings::getLong)
+                .filter(millis -> millis > 0)
+                .findFirst()
+                .map(Duration::ofMillis)
+                .orElse(null);
     }
 
     @Override

@@ -71,11 +71,17 @@ final class Shipments {
             return tick > schedule.lastClosedAt(nowMillis)
                     && tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
         }
+
+        boolean opensWithin(long millis, Schedule schedule, long nowMillis) {
+            long opening = tick - Schedule.MAX_TICKS_AHEAD;
+            return opening > schedule.tickAt(nowMillis) && opening <= schedule.tickAt(nowMillis + millis);
+        }
     }
 
     private final TailwatchClient client;
     private final OutcomeTally tally;
     private final @Nullable Duration maxAge;
+    private final long holdMillis;
     private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
     private final Outage outage = new Outage("Tailwatch to take positions");
     private final List<Sent> sent = new ArrayList<>();
@@ -93,6 +99,12 @@ final class Shipments {
     private long oldestEarlyTick = Long.MAX_VALUE;
 
     Shipments(TailwatchClient client, OutcomeTally tally, @Nullable Duration maxAge) {
+        this(client, tally, maxAge, 0);
+    }
+
+    /** @param holdMillis how far after their own times the positions' ticks are */
+    Shipments(TailwatchClient client, OutcomeTally tally, @Nullable Duration maxAge, long holdMillis) {
+        this.holdMillis = holdMillis;
         this.maxAge = maxAge;
         this.client = client;
         this.tally = tally;
@@ -114,10 +126,13 @@ final class Shipments {
     void send(Schedule schedule, long nowMillis) {
         long unanswered = batches().filter(batch -> batch.isOddAndUnanswered).count();
         long oddRoom = Math.min(MOST_ODD_BATCHES_AT_ONCE, MOST_ODD_BATCHES_UNANSWERED - unanswered);
+        int heldCount = 0;
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
+            if (kind.opensWithin(holdMillis, schedule, nowMillis)) {
+                heldCount += entry.getValue().size();
+            } else if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
                 List<Position> all = newestFirst(entry.getValue());
                 List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
                 for (int from = 0; from < all.size(); from += MAX_BATCH) {
@@ -133,7 +148,7 @@ final class Shipments {
                 each.remove();
             }
         }
-        putOffCount = waitingCount;
+        putOffCount = waitingCount - heldCount;
         newestExpiredTick = Long.MIN_VALUE;
         oldestEarlyTick = Long.MAX_VALUE;
     }
@@ -229,7 +244,8 @@ final class Shipments {
         int excess = behindCount() - MOST_SET_ASIDE;
         for (var each = waiting.entrySet().iterator(); excess > 0 && each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
-            if (!entry.getKey().isOpen(schedule, nowMillis)) {
+            if (!entry.getKey().isOpen(schedule, nowMillis)
+                    && !entry.getKey().opensWithin(holdMillis, schedule, nowMillis)) {
                 List<Position> all = entry.getValue();
                 all.stream()
                         .map(Position::record)

@@ -90,6 +90,25 @@ class PositionsIntakeTest {
     }
 
     @Test
+    void withAHoldPositionsThatOvertakeEachOtherKeepTheirOrderAndNoneIsSentEarly() throws InterruptedException {
+        long running = NOW / 1000;
+        try (StubWorker worker = worker(Map.of(PositionsSink.HOLD_MS, "4000"))) {
+            write(worker, 1, running);
+            write(worker, 1, running - 2);
+            write(worker, 1, running - 3);
+            worker.runUntil(() -> cluster.saved.size() == 2);
+            assertThat(cluster.batches).extracting(PositionBatch::tick).containsOnly(running + 1, running + 2);
+            assertThat(worker.committed(0)).isZero();
+
+            cluster.clock = () -> NOW + 2000;
+            worker.drain();
+            assertThat(cluster.saved)
+                    .containsExactlyInAnyOrder(List.of(1L, running + 1), List.of(1L, running + 2), List.of(1L, running + 4));
+            assertThat(worker.refusals).isEmpty();
+        }
+    }
+
+    @Test
     void aPositionIsSavedInItsOwnTickOrInNone() throws InterruptedException {
         cluster.lastClosedTick = millis -> OLDEST_OPEN - 1;
         try (StubWorker worker = worker(Map.of())) {

@@ -26,13 +26,16 @@ final class PhoneTicks {
         /** With {@code max_age_ms} and no tick. */
         NO_TICK,
         /** Through the client's {@code LatestFixes}. */
-        LATEST_FIXES
+        LATEST_FIXES,
+        /** Each for the tick 4 s after its own, as the Kafka sink does with {@code tailwatch.hold.ms}. */
+        HELD
     }
 
     private record UnderWay(Phones.Upload upload, PositionBatch snapped) {}
 
     private record Saved(Set<Long> vehicles, PositionBatch.Builder positions) {}
 
+    private static final int HELD_TICKS = 4;
     private static final Schedule SCHEDULE = Schedule.WALL;
 
     private final LongFunction<PositionBatch> traffic;
@@ -82,6 +85,7 @@ final class PhoneTicks {
         long tick = switch (sending) {
             case STRICT -> fix.tick();
             case NO_TICK -> SCHEDULE.tickAt(upload.arrivalMillis());
+            case HELD -> fix.tick() + HELD_TICKS;
             case LATEST_FIXES -> chooser.choose(vehicle, upload.madeMillis(), SCHEDULE, upload.arrivalMillis());
         };
         if (tick >= oldestOpen && savedIn(tick).vehicles.add(vehicle)) {
