@@ -3,7 +3,6 @@ package io.tailwatch.client;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
-import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.model.wire.Switch;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -15,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Reads a cluster's log by shard, as an archive or a standby does. Its token needs the right {@code export}. A call tries
+ * Reads a cluster's log by shard, as an archive does. Its token needs the right {@code export}. A call tries
  * one server after another, and fails with a {@link ClientException} once the options' time has passed. Thread-safe.
  */
 public final class LogReader implements AutoCloseable {
@@ -167,12 +166,9 @@ public final class LogReader implements AutoCloseable {
         } catch (UncheckedIOException e) {
             throw new ClientException(ClientException.NO_REPLY, "the reply to /v1/log is not Tailwatch's: " + e);
         }
-        if (description.format() != ShardTickCodec.FORMAT) {
-            throw new ClientException(
-                    406,
-                    "the cluster gives its log in format %d, and this release reads format %d"
-                            .formatted(description.format(), ShardTickCodec.FORMAT));
-        }
+        ShardReader.whyUnreadable(description).ifPresent(why -> {
+            throw new ClientException(406, why);
+        });
         return description;
     }
 

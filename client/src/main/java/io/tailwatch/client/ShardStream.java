@@ -1,17 +1,11 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.Query;
 import io.tailwatch.model.ShardTick;
-import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
-import io.tailwatch.model.wire.ShardTickCodec;
 import java.io.IOException;
-import java.io.PushbackInputStream;
 import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,27 +15,17 @@ import org.jspecify.annotations.Nullable;
  * within a few seconds.
  */
 public final class ShardStream implements AutoCloseable {
-    /** Longer than a server takes to say that a shard is away. */
-    private static final Duration LONGEST_DELAY = Duration.ofSeconds(4);
-
-    private record Open(StreamConnection connection, PushbackInputStream body, ShardTickCodec codec) {}
-
     private final LogReader reader;
     private final LogDescription cluster;
-    private final int shard;
-    private final long untilTick;
+    private final ShardReader ticks;
     private final List<URI> servers;
-    private boolean takesParts;
     private int turn;
-    private long nextTick;
-    private @Nullable Open open;
+    private @Nullable StreamConnection open;
 
     ShardStream(LogReader reader, LogDescription cluster, int shard, long fromTick, long untilTick) {
         this.reader = reader;
         this.cluster = cluster;
-        this.shard = shard;
-        this.untilTick = untilTick;
-        nextTick = fromTick;
+        ticks = new ShardReader(cluster, shard, fromTick, untilTick);
         servers = reader.serversOf(cluster);
         int leader = servers.indexOf(cluster.leaders().get(shard));
         turn = leader < 0 ? shard : leader;
@@ -49,18 +33,18 @@ public final class ShardStream implements AutoCloseable {
 
     /** Asks for what is left of the ticks of a lost generation. Call it first. Release 0.5.0 refuses such a stream. */
     public void takeParts() {
-        takesParts = true;
+        ticks.takeParts();
     }
 
     /** The first tick that the next call gives, or stands for. */
     public long nextTick() {
-        return nextTick;
+        return ticks.nextTick();
     }
 
     /** Waits for the next tick. Empty after the last that was asked for, or the last of a cluster that has handed over. */
     public Optional<ShardTick> next() throws InterruptedException {
         Backoff backoff = new Backoff(reader.options.giveUpAfter());
-        for (int attempts = 1; nextTick <= untilTick; attempts++) {
+        for (int attempts = 1; ticks.hasTicksLeft(); attempts++) {
             URI server = servers.get(Math.floorMod(turn, servers.size()));
             Reply failure;
             try {
@@ -87,24 +71,16 @@ public final class ShardStream implements AutoCloseable {
 
     /** Gives the refusal, if there is one. */
     private @Nullable Reply connect(URI server) throws IOException {
-        String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
-        StreamConnection connection = reader.http.openExport(
-                server.resolve("/v1/log/shards/" + shard + "?from=" + nextTick + until
-                        + (takesParts ? "&partial=true" : "") + (cluster.names() ? "&names=true" : "")),
-                LONGEST_DELAY.plusMillis(cluster.tickMs()));
+        StreamConnection connection = reader.http.openExport(server.resolve(ticks.path()), ticks.longestSilence());
         try {
             if (connection.status() != 200) {
                 return Reply.of(server, connection.status(), connection.body().readAllBytes());
             }
-            if (!connection.text(ApiNames.CLUSTER_HEADER).equals(cluster.cluster())
-                    || !connection.text(ApiNames.HISTORY_HEADER).equals(cluster.history())
-                    || !connection
-                            .text(ApiNames.TENURE_HEADER)
-                            .equals(cluster.tenure().name())) {
+            if (!ticks.believes(connection::text)) {
                 return LogReader.ofAnotherCluster(server);
             }
-            PushbackInputStream body = new PushbackInputStream(connection.body());
-            open = new Open(connection, body, new ShardTickCodec(body));
+            ticks.readFrom(connection.body());
+            open = connection;
             return null;
         } finally {
             if (open == null) {
@@ -113,24 +89,18 @@ public final class ShardStream implements AutoCloseable {
         }
     }
 
-    /** A server ends a stream only after its last tick. At any trouble it breaks the connection. */
     private Optional<ShardTick> read() throws IOException {
-        Open stream = Objects.requireNonNull(open);
-        int first = stream.body().read();
-        if (first < 0) {
+        Optional<ShardTick> tick = ticks.read();
+        if (tick.isEmpty()) {
             close();
-            return Optional.empty();
         }
-        stream.body().unread(first);
-        ShardTick tick = stream.codec().read(nextTick);
-        nextTick = tick.tick() + 1;
-        return Optional.of(tick);
+        return tick;
     }
 
     @Override
     public void close() {
         if (open != null) {
-            open.connection().close();
+            open.close();
             open = null;
         }
     }

@@ -107,7 +107,9 @@ final class PositionsIntake implements Intake {
     private long tickOf(Position position, Schedule schedule) {
         Long written = position.record().timestamp();
         return schedule.tickAt(
-                maxAge == null || holdMillis > 0 || written == null ? position.millis() + holdMillis : Math.max(written, position.millis()));
+                maxAge == null || holdMillis > 0 || written == null
+                        ? position.millis() + holdMillis
+                        : Math.max(written, position.millis()));
     }
 
     private @Nullable Position read(SinkRecord record, Schedule schedule) {

@@ -103,7 +103,8 @@ class PositionsIntakeTest {
             cluster.clock = () -> NOW + 2000;
             worker.drain();
             assertThat(cluster.saved)
-                    .containsExactlyInAnyOrder(List.of(1L, running + 1), List.of(1L, running + 2), List.of(1L, running + 4));
+                    .containsExactlyInAnyOrder(
+                            List.of(1L, running + 1), List.of(1L, running + 2), List.of(1L, running + 4));
             assertThat(worker.refusals).isEmpty();
         }
     }

@@ -12,6 +12,8 @@ import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -102,11 +104,13 @@ record Exchange(URI server, HttpURLConnection connection) {
         }
     }
 
-    void require(String header, String value) throws IOException {
-        if (!value.equals(connection.getHeaderField(header))) {
+    /** @param check gets each header's text, which is empty if the reply lacks it */
+    Exchange believedBy(Predicate<UnaryOperator<String>> check) throws IOException {
+        if (!check.test(header -> Objects.requireNonNullElse(connection.getHeaderField(header), ""))) {
             abandon();
             throw ofAnotherCluster(server);
         }
+        return this;
     }
 
     static IOException ofAnotherCluster(URI server) {

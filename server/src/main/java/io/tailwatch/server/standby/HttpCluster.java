@@ -1,9 +1,8 @@
 package io.tailwatch.server.standby;
 
+import io.tailwatch.client.ShardReader;
 import io.tailwatch.control.QueryBook.ChangeException;
-import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
-import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.server.standby.Exchange.Request;
 import java.io.ByteArrayInputStream;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -67,9 +67,9 @@ public final class HttpCluster implements OtherCluster {
         if (!clusterTrust.cluster.equals(found.cluster())) {
             throw Exchange.ofAnotherCluster(server);
         }
-        if (found.format() != ShardTickCodec.FORMAT) {
-            throw new IOException("the cluster gives its log in format %d, and this release reads format %d"
-                    .formatted(found.format(), ShardTickCodec.FORMAT));
+        Optional<String> unreadable = ShardReader.whyUnreadable(found);
+        if (unreadable.isPresent()) {
+            throw new IOException(unreadable.get());
         }
         return found;
     }
@@ -101,12 +101,8 @@ public final class HttpCluster implements OtherCluster {
     }
 
     private InputStream fetch(LogDescription cluster, Request request) throws IOException, InterruptedException {
-        Race.Attempt<Exchange> attempt = server -> {
-            Exchange exchange = clusterTrust.call(server, request);
-            exchange.require(ApiNames.CLUSTER_HEADER, clusterTrust.cluster);
-            exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
-            return exchange;
-        };
+        Race.Attempt<Exchange> attempt = server ->
+                clusterTrust.call(server, request).believedBy(headers -> ShardReader.isOfHistory(cluster, headers));
         try (InputStream body = askAny(attempt, Exchange::abandon).body()) {
             return spool(body);
         }
