@@ -271,6 +271,7 @@ paths:
             Tailwatch-Rider-Name: {description: 'The name of the rider, if it has one, percent-encoded.', schema: {type: string}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -321,6 +322,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v5: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -1029,6 +1031,7 @@ components:
         clock: {type: string, enum: [wall, manual]}
         tick_ms: {type: integer}
         close_delay_ms: {type: integer}
+        deadline_delay_ms: {type: integer, description: From a tick's close to its deadline.}
         window: {type: integer}
         fixed_through: {type: integer, format: int64, description: 'The newest tick whose queries are final, or -1.'}
         control_leader: {type: [integer, 'null']}
