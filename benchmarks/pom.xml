@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-tools</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-client</artifactId>
     </dependency>
     <dependency>

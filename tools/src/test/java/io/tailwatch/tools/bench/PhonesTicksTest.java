@@ -55,7 +55,6 @@ class PhonesTicksTest {
                         .average()
                         .orElseThrow()
                 / 1000;
-        System.out.println("SHARE " + share + " " + meanSecondsOld);
         assertThat(share).isGreaterThan(leastShare);
         assertThat(meanSecondsOld).isLessThan(mostSecondsOld);
     }
