@@ -3,11 +3,16 @@ package io.tailwatch.control.steering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.transport.Drain;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five servers. Work is in percent of what one can do, and each team's servers share all of it. */
 class TeamRuleTest {
@@ -17,6 +22,9 @@ class TeamRuleTest {
     private SteeredCluster cluster = new SteeredCluster(5);
     private final List<Integer> counts = new ArrayList<>();
     private boolean hasWork = true;
+
+    /** Servers that are up, and do not yet keep up. */
+    private final Set<Integer> cold = new HashSet<>();
 
     private List<List<Integer>> teams() {
         return cluster.clusterState().teams().serversAt(cluster.closedTick());
@@ -28,6 +36,13 @@ class TeamRuleTest {
             for (List<Integer> team : teams()) {
                 var load = new RegionLoad(Math.min(100, all / team.size()), hasWork);
                 team.forEach(server -> load.announce(cluster.network.ends.get(server)));
+                if (all < 100 * team.size()
+                        && team.stream().noneMatch(cluster.network.stalled::contains)
+                        && team.stream().noneMatch(cold::contains)) {
+                    long closed = cluster.closedTick();
+                    byte[] news = new Searched(closed, closed, Searched.STEADY_TICKS).encode();
+                    team.forEach(server -> cluster.network.ends.get(server).announce(Searched.SUBJECT, news));
+                }
             }
             cluster.advance(1000);
             if (counts.isEmpty() || counts.getLast() != teams().size()) {
@@ -76,10 +91,19 @@ class TeamRuleTest {
     }
 
     @Test
-    void teamsMergeWithinSixTicksOnceNoneHasTime() {
+    void teamsMergeWithinSevenTicksOnceNoneHasTimeForItsShare() {
         form();
-        run(6, () -> 250);
+        cluster.progress = _ -> new Progress(cluster.closedTick() + 1, 1, true);
+        run(7, () -> 500);
         assertOneTeamFor(TeamLimit.TIME);
+    }
+
+    @Test
+    void teamsThatHaveTimeOnlyForTheirSharesOutlastASurge() {
+        form();
+        run(40, () -> 400);
+        run(40, () -> 100);
+        assertThat(counts).containsExactly(1, 2);
     }
 
     @Test
@@ -96,7 +120,7 @@ class TeamRuleTest {
         form();
         run(50, () -> 180);
         assertThat(teams()).isEqualTo(TWO);
-        run(15, () -> 180);
+        run(18, () -> 180);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -112,18 +136,81 @@ class TeamRuleTest {
         form();
         cluster.roomShare = 1;
         cluster.network.stalled.add(4);
-        run(12, () -> 100);
+        run(TeamWaits.LONGEST_TICKS + 12, () -> 100);
         assertThat(cluster.proposed).anyMatch(Command.EndTeam.class::isInstance);
         assertThat(teams()).containsExactly(List.of(0, 1, 2, 3));
+    }
+
+    @Test
+    void aTeamThatHasTimeWithoutALostServerSoonSharesOutItsRegion() {
+        form();
+        cluster.network.stalled.add(2);
+        run(2, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+        run(1, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1), List.of(3, 4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void aRestartMovesNothingWhileTheOtherTeamKeepsUp(int server) {
+        form();
+        long maps = cluster.clusterState().teams().nextNumber();
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(server));
+        run(3, () -> 100);
+        cluster.network.stalled.add(server);
+        run(15, () -> 100);
+        cluster.network.stalled.remove(server);
+        Drain.NONE.announce(cluster.network.ends.get(server));
+        cold.add(server);
+        run(10, () -> 100);
+        cold.clear();
+        run(70, () -> 100);
+        assertThat(cluster.clusterState().teams().nextNumber()).isEqualTo(maps);
+    }
+
+    @Test
+    void aWaitOutlastsMissedTicksButEndsWhenTheOtherTeamIsOverloaded() {
+        form();
+        cluster.network.stalled.add(4);
+        run(10, () -> 100);
+        cold.add(0);
+        run(6, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 0);
+        run(2, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
+    }
+
+    @Test
+    void aStoppingServersRegionMovesIfNoCoverComesInTime() {
+        form();
+        cold.add(4);
+        run(5, () -> 100);
+        long maps = cluster.clusterState().teams().nextNumber();
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        run(TeamWaits.TICKS_FOR_COVER - 1, () -> 100);
+        assertThat(cluster.clusterState().teams().nextNumber()).isEqualTo(maps);
+        run(9, () -> 100);
+        assertThat(teams()).containsExactly(List.of(0, 1), List.of(3, 4));
+    }
+
+    @Test
+    void aHotSpotThatOverloadsOneRegionOfEachTeamDoesNotMergeThemInHaste() {
+        form();
+        cold.addAll(List.of(0, 3));
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, cold.contains(server));
+        run(40, () -> 100);
+        assertThat(teams()).isEqualTo(TWO);
     }
 
     @Test
     void aLostServerIsAwaitedWhileTheOtherTeamKeepsUpAndTheTeamsAreThenEvened() {
         form();
         cluster.network.stalled.add(4);
-        run(2, () -> 100);
+        run(TeamWaits.LONGEST_TICKS, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
-        run(1, () -> 100);
+        run(4, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1, 2), List.of(3));
         run(16, () -> 100);
         assertThat(teams()).containsExactly(List.of(0, 1), List.of(2, 3));
