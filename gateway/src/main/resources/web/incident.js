@@ -3,7 +3,7 @@
 import { badge, byId, colour, element, setText } from './dom.js';
 import { shown } from './ids.js';
 import { PathLine } from './unseen.js';
-import { STEADY_SILENCE_TICKS } from './fleet.js';
+import { alarmingSilenceOf } from './fleet.js';
 
 const CLOSEST_ZOOM = 17;
 const LONGEST_SHOWN = 5;
@@ -75,7 +75,7 @@ export class IncidentView {
       .map((match) => ({ ...match, rank: match.ranks[tick - from], silence: match.silences[tick - from] }))
       .sort((one, other) => one.rank - other.rank);
     const silence = rider.silences[tick - from];
-    const silent = silence === null || silence >= STEADY_SILENCE_TICKS;
+    const silent = silence === null || silence >= rider.alarmingSilence;
     const howLong = silence === null ? `${window} ticks or more` : `${silence} ticks`;
     const doubt = incomplete.has(tick) ? 'INCOMPLETE: the archive lacks positions, so a follower may be missing. ' : '';
     setText('incident-silence', doubt + (silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : ''));
@@ -88,7 +88,7 @@ export class IncidentView {
     byId('incident-matches').replaceChildren(...present.map((match) => element('tr', '',
       element('td', '', mark(match)),
       element('td', 'id', match.vehicle,
-        element('small', 'silent', match.silence >= STEADY_SILENCE_TICKS ? ` silent for ${match.silence} ticks` : '')),
+        element('small', 'silent', match.silence >= match.alarmingSilence ? ` silent for ${match.silence} ticks` : '')),
       element('td', 'number', match.bestRank),
       element('td', 'number', match.ticksListed))));
   }
@@ -120,7 +120,7 @@ export function read(text) {
     silences: [...properties.silent_ticks],
     positions: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? [])
       .map(([lon, lat], i) => ({ tick: properties.ticks[i], lat, lon })),
-  }));
+  })).map((track) => ({ ...track, alarmingSilence: alarmingSilenceOf(track.positions, tickMs) }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
   return { query, measure, from, until, window, tickMs, rider, matches, incomplete: new Set(incomplete), report: file.report };
 }

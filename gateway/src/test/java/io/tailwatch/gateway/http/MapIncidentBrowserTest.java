@@ -52,6 +52,21 @@ class MapIncidentBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void aRiderWhosePhoneReportsEveryFewSecondsIsSilentOnlyAfterTwelve(@TempDir Path folder) throws IOException {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?view=incident");
+
+        choose(Files.writeString(folder.resolve("paths.geojson"), """
+                {"from_tick":40,"until_tick":41,"window":60,"tick_ms":1000,"features":[
+                {"properties":{"vehicle_text":"5","ticks":[4,9,14,19,24,29],"silent_ticks":[11,12]},
+                 "geometry":{"type":"LineString","coordinates":[[20,10],[20,10],[20,10],[20,10],[20,10],[20,10.001]]}}]}"""));
+        awaitText("#incident-silence", "RIDER SILENT for 12 ticks");
+        browser.findElement(By.id("incident-tick")).sendKeys(Keys.HOME);
+        awaitText("#incident-time", "Tick 40");
+        assertThat(browser.findElement(By.id("incident-silence")).getText()).isEmpty();
+    }
+
+    @Test
     void ticksHaveTheirClockTimeIfTheFileGivesTheirLength(@TempDir Path folder) throws IOException {
         api = new TestGateway(Schedule.MANUAL);
         open("/?view=incident");

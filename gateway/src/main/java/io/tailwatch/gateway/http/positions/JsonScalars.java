@@ -25,7 +25,7 @@ final class JsonScalars {
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101_0101_0101_0101L;
-    private static final long HIGH_BITS = 0x80 * ONES;
+    private static final long HIGH_BITS = ONES << 7;
 
     /** They fit in 64 bits. */
     private static final int MOST_WHOLE_DIGITS = 19;
