@@ -97,7 +97,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
 | [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
-| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free; in Kafka, that of the record's timestamp | |
+| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes; in Kafka, that of the record's timestamp | |
+| [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | Not yet. Names in results stand in the way, and at 10 fixes a request the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 

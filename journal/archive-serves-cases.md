@@ -40,8 +40,39 @@ A column in `edges.csv` would change the fingerprint whenever a street is rename
 On Monaco's map, with one server, a window of 10 and 303 named vehicles, Chromium showed a ride of 28 ticks 1.7 s after the agent asked. The planted follower was first, and listed in all 28. The import wrote 1,754 labels.
 With a case's process frozen for 4 s, the archive's newest tick was 0.5 s old, and that process was gone 7 s after its client left. A case whose process was killed got 503.
 
+Later the README's steps ran on the same map with three servers, the default window, and 302 phones that sent JSON with `max_age_ms` and no tick. 97% of their fixes counted. Chromium showed the follower first on the live map, and a ride of 61 ticks 2.3 s after the agent asked.
+
+## A large fleet
+
+Scoring 2M vehicles took 0.5 s a tick on four cores, so a ride of a quarter of an hour would reach the nine minutes. Nearly all of that went on vehicles that were never near.
+
+| Option | Verdict |
+| --- | --- |
+| An index by place, written with the files | Not built. It costs every tick of the archive, for the few rides that are opened, and old files lack it. |
+| Keep the last windows of every vehicle, and read once | Not built. That is the 4 GB. |
+| **Find who came near, and score only those** | Chosen. It reads the files three times, but twice only passes over the unwanted vehicles' codes. |
+
+A vehicle that was never within R of the rider scores over W × R. So a list whose k-th score is no higher is exact. Other ticks are tried again, with R at 500 m, 1.5 km, 6 km and then without limit. A trail query needs only its own limit of 100 m.
+Searches stop at 10 R, and a list counts only if none of its own distances was cut short.
+
+The everyday city with UUIDs, a ride of 300 ticks, `incident --rider` on four cores of a busy host, one run each:
+
+| | Seconds | CPU |
+| --- | ---: | ---: |
+| Every vehicle | 210 | 368 |
+| Those that came near, for the same rider | 28 | 83 |
+| Two other riders | 29, 21 | 89, 64 |
+| The first rider, by trail | 19 | 56 |
+
+The first two wrote the same bytes. What is left was not profiled, but inflating each tick's codes three times is its floor. A rider who is alone in the country still needs every vehicle scored.
+
+```sh
+java -cp 'benchmarks/target/classes:cli/target/lib/*' io.tailwatch.tools.archive.LargeArchive build/graphs/everyday-1 archive 2000000 420
+./tailwatch incident --archive archive --graph build/graphs/everyday-1 --rider NAME --from 120 --until 419 --out case
+```
+
 ## Not done
 
-- A case on a large fleet was not timed, nor the writer's lag during one. At the documented 45 s for the first 20 ticks of 2M vehicles, a long ride may pass the nine minutes, and then needs `incident`.
+- The writer's lag during a large case was not measured.
 - The warnings on the page give ticks, and not clock times.
 - The certificate is not reread, and `token add` does not know the archive's file.

@@ -15,13 +15,32 @@ A vehicle has one position a tick, so two uploads that arrive in one tick collid
 | **The same, up to the next** | 100% | 83% | 0 | 3.5 s |
 | Up to two ahead | 100% | 83% | 0 | 3.5 s |
 
-A server does the second row, since it keeps no times and its reply names one tick. The Java client does the fourth. For 300 ms of each tick the one before is still open, and using it makes results fresher, not older.
+A server does the second row, since it keeps no times and its reply names one tick. The Java client does the fourth, until a vehicle's fixes overtake each other. For 300 ms of each tick the one before is still open, and using it makes results fresher, not older.
 
 The simulator's phones wait for their next fix after an upload has arrived, which spaces uploads a little more than that model did. The running tick then takes 96.7%.
 
-**The goal is missed for overlapping uploads.** One in six is overtaken by a newer one. It could count only by moving its vehicle back, or if every result waited for it. It holds nothing that the list needs: the last two rows of the table below are as good as the others.
+With overlapping uploads one in six is overtaken by a newer one, and these rules lose it. [Leaving ticks free](#uploads-that-overtake-each-other) saves most.
 
 A request with no tick cannot be repeated after a lost reply. So the client never sends one: it learns the cluster's time from the status, and names its tick in every attempt.
+
+## Uploads that overtake each other
+
+An overtaken fix can count only in a tick before its successor's, so the successor must wait. That is a jitter buffer, and it is paid for in age. The same model, with 100 overlapping phones:
+
+| Tick | Count | Mean age of the place at a close |
+| --- | ---: | ---: |
+| The earliest that is open and free | 83% | 3.2 s |
+| Three after its own, or the earliest after that | 95.7% | 5.1 s |
+| Four after its own, likewise | 99.1% | 6.0 s |
+| A lag for each vehicle, which rises with each loss and falls with each success | 95.9% | 4.4 s |
+| The same, but never more than two ticks ahead, so that nothing waits in the client | 90% | 4.2 s |
+| Leave ticks free only for the fixes that a gap lacks, until 3.5 s after they were made | 94.6% | 3.7 s |
+| **The same, for 4.5 s** | 98.3% | 4.0 s |
+
+`TickChooser` does the last, but must learn each vehicle's period, and how late its overtaken fixes come. A vehicle that has had none waits for nothing. With the simulator's phones it counts **96.2% at 3.9 s**, and 100% at 3.5 s where they upload in turn.
+Through three real servers on Monaco's roads, 95.7% of 102,452 uploads counted, and 16 results equalled the oracle. That was one run of 45 ticks after 20.
+
+A request with no tick still counts 83% of such uploads, and can move a vehicle back: the contract gives it the running tick, and the cluster keeps no times.
 
 ## Kafka
 
@@ -32,12 +51,13 @@ Every delivery of a record must name the same tick, and the sink has no memory.
 | The tick that is running when the task reads it, as `carry.late.ms` did | A redelivery saves it again, behind newer places |
 | Try each tick from its own on, and move on only when one is `late` | Safe with no memory, but up to six requests a fix. A task that is steadily a tick behind loses every second fix, as an earlier bug showed. Not built. |
 | **The tick of Kafka's timestamp** | The task must be within the close delay, and the topic needs `LogAppendTime` |
+| The tick of its own time plus `tailwatch.hold.ms` | Safe with no memory, keeps the order, and needs no `LogAppendTime`. But every place is that much older, also from phones that upload in turn, so it is a setting. |
 
-It counts what the running tick counts. `carry.late.ms` was refused, and is now the setting's old name.
+The default counts what the running tick counts. `carry.late.ms` was refused, and is now the setting's old name.
 
 ## What the list gains
 
-Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 others, after five minutes. One run each, good to about ±3 points.
+Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 others, after five minutes. One run each, good to about ±3 points, before the client left ticks free.
 
 | Positions | Count | Same tick, top 10 | Trail, top 10 | Listed longest | Follower stayed | A stranger stayed |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -60,7 +80,7 @@ The wrong guess was that the client's better ticks would show in the list. They 
 ## The map's alarm
 
 Three silent ticks are normal for such phones, and eleven can be. A fixed 12 s would make a fleet of trackers wait four times as long for its alarm. A threshold from each rider's own gaps is wrong at the first long one.
-So the page takes 12 s if the status shows batches with `max_age_ms`, or fewer fixes than 0.6 a vehicle and tick. An incident's file has no such figures, and still marks 3 ticks.
+So the page takes 12 s if the status shows batches with `max_age_ms`, or fewer fixes than 0.6 a vehicle and tick. An incident's file has no such figures. It has the whole ride, so there a vehicle gets 12 s if most of its positions skipped a tick.
 
 ## Whose query is whose
 
@@ -68,6 +88,8 @@ The map adds a query to show any vehicle, and a `watch` token may change no othe
 Letting it change the whole feed `map` would let one agent end another's query, or take an id that the backend is about to use. So the query's name begins with a hash of the token's name, and the gateway checks only that and the feed.
 
 ## What JSON costs
+
+These were the first figures. [Later ones](small-json-requests.md) replace them.
 
 The goal was the country by night within 1.5 times the CPU of binary batches, as JSON with names, coordinates and bearings, 10 to 500 fixes a request.
 These runs are a sixteenth of that load on one city: 90,000 vehicles and 30,000 queries, on three servers of one core, with 15 ticks after 75. Each is one run on a busy machine, with plain senders that share no requests.

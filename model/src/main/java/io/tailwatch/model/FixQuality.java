@@ -77,11 +77,6 @@ public enum FixQuality {
                                 : "which says that the fix is not valid");
     }
 
-    /** Whether this is an accuracy, and these metres are no {@link #fault}. */
-    public boolean isGoodAccuracy(double metres) {
-        return (this == ACCURACY || this == ACC) && metres <= WORST_ACCURACY_METRES && (this == ACC || metres >= 0);
-    }
-
     private boolean disowns(String text) {
         return switch (this) {
             case VALID -> NO_FIX.contains(text) || text.equals("0") || text.equals("0.0");
@@ -89,7 +84,7 @@ public enum FixQuality {
             case STATUS -> NO_FIX.contains(text);
             case ACCURACY, ACC -> {
                 double metres = metres(text);
-                yield !Double.isNaN(metres) && !isGoodAccuracy(metres);
+                yield metres > WORST_ACCURACY_METRES || (this == ACCURACY && metres < 0);
             }
         };
     }

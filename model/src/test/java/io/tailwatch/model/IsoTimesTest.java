@@ -3,28 +3,11 @@ package io.tailwatch.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
-import java.util.List;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IsoTimesTest {
-    @Test
-    void theUsualFormMeansWhatTheFormatterMakesOfIt() {
-        Random random = new Random(1);
-        String letters = "0123456789-+:.TZ ";
-        List<String> endings = List.of("Z", ".5Z", ".123456789Z", "+01:00", ".250-03:30", "-00:00", ".Z", "");
-        for (int i = 0; i < 50_000; i++) {
-            var text = new StringBuilder("2027-02-28T23:59:59" + endings.get(random.nextInt(endings.size())));
-            for (int changes = random.nextInt(3); changes > 0; changes--) {
-                text.setCharAt(random.nextInt(text.length()), letters.charAt(random.nextInt(letters.length())));
-            }
-            assertThat(IsoTimes.parse(text.toString())).as("%s", text).isEqualTo(IsoTimes.inAnyForm(text.toString()));
-        }
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             2027-01-09T06:48:53Z                     | 53

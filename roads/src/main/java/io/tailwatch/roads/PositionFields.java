@@ -167,18 +167,11 @@ public final class PositionFields {
     /** The same, for the characters of a JSON number. */
     public void set(Field field, char[] number, int from, int length) {
         boolean isMeasure = field.compareTo(Field.LAT) >= 0 && length <= MAX_CHARS;
-        if (!isMeasure || !setIfMeasure(field, NumberInput.parseDouble(number, from, length, true))) {
+        if (isMeasure && takes(field, NumberInput.parseDouble(number, from, length, true))) {
+            given.add(field);
+        } else {
             set(field, new String(number, from, length));
         }
-    }
-
-    /** The same, for a number that may have been rounded. If it gives false, the field is to be set by its text. */
-    public boolean setIfMeasure(Field field, double value) {
-        boolean isTaken = takes(field, value);
-        if (isTaken) {
-            given.add(field);
-        }
-        return isTaken;
     }
 
     /** False for a value out of range, and for a field that no double may round. */

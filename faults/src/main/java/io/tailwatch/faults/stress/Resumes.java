@@ -89,6 +89,11 @@ public record Resumes(int count, int ticksBack, long notBeforeMillis) {
                 : options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
 
+    /** What that server's certificate must be for. */
+    static String certifiedName(Hosts.Address server) {
+        return Hosts.isStandard(server.host()) ? Hosts.withoutLastDot(server.host()) : CertificateAuthority.SHARED_NAME;
+    }
+
     /** One stream, on one event loop. */
     private static final class Reader {
         private final Caller caller;
@@ -110,9 +115,7 @@ public record Resumes(int count, int ticksBack, long notBeforeMillis) {
             Hosts.Address server = Hosts.of(
                             servers.get(Math.floorMod(query.query().id(), servers.size())))
                     .orElseThrow();
-            String name = Hosts.isStandard(server.host())
-                    ? Hosts.withoutLastDot(server.host())
-                    : CertificateAuthority.SHARED_NAME;
+            String name = certifiedName(server);
             return (name.equals(server.host())
                             ? sockets.connect(server.port(), name)
                             : sockets.connect(server.port(), server.host(), name))

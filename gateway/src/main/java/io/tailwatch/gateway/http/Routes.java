@@ -32,6 +32,7 @@ import io.tailwatch.gateway.http.results.StreamRoutes;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
@@ -89,7 +90,7 @@ final class Routes {
         Router router = router(eventLoop, maxStreams);
         return request -> {
             request.response().putHeader("Cache-Control", "no-store");
-            if (parts.givesUpClients()) {
+            if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
                 // A pool that connects anew reaches another server, since this one is not ready.
                 request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");
             }
@@ -114,7 +115,7 @@ final class Routes {
         }
         router.route().handler(UrlPaths::admit);
         Api api = new Api(router);
-        api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, positions::post));
+        api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until", "partial", "names")
                 .handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(log::describe))));

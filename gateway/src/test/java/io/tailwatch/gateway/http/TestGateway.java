@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +77,6 @@ public final class TestGateway implements AutoCloseable {
         }
     }
 
-    private final AtomicBoolean isStopped = new AtomicBoolean();
     public final FakeCluster cluster;
     public final GatewayParts parts;
     final Vertx vertx = Vertx.vertx();
@@ -222,17 +220,10 @@ public final class TestGateway implements AutoCloseable {
         }
     }
 
-    /** As its server would. The rest stays open. */
-    public void stopGateway() {
-        if (!isStopped.getAndSet(true)) {
-            gateway.close();
-        }
-    }
-
     @Override
     public void close() {
         client.shutdownNow();
-        stopGateway();
+        gateway.close();
         vertx.close().await();
         platform.close();
         try {

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -72,17 +71,6 @@ public final class Access {
     public static @Nullable Grant grantOf(RoutingContext request) {
         Caller caller = callerOf(request);
         return caller == null ? null : caller.grant();
-    }
-
-    /** Says for as long as a request that is let in now, by a token of the file, would be let in again. */
-    public static BooleanSupplier whileUnchanged(RoutingContext request, @Nullable TokenSource source) {
-        Caller caller = callerOf(request);
-        if (source == null || caller == null) {
-            return () -> source == null;
-        }
-        Tokens tokens = source.get();
-        boolean isOfThose = caller.grant() == null && tokens.tokens().contains(caller.token());
-        return () -> isOfThose && tokens.equals(source.get()) && source.outage().isEmpty();
     }
 
     public Handler<RoutingContext> with(Right right, Handler<RoutingContext> handler) {

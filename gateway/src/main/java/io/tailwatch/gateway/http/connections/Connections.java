@@ -56,22 +56,11 @@ public final class Connections {
         ChannelHandlerContext vertx = ((ConnectionBase) connection).channelHandlerContext();
         LargeHeads heads = new LargeHeads(memory);
         String decoder = vertx.pipeline().context(HttpRequestDecoder.class).name();
-        RepeatedRequests repeats = new RepeatedRequests(memory, idle);
-        ChannelHandlerContext ofRepeats =
-                vertx.pipeline().addBefore(decoder, null, repeats).context(repeats);
         vertx.pipeline()
                 .addBefore(decoder, null, heads.beforeDecoder())
                 .addAfter(decoder, null, heads.afterDecoder())
                 .addBefore(vertx.name(), null, new HalfClosure())
-                .addBefore(vertx.name(), null, new OneAtATime(memory, idle, () -> repeats.replyTaken(ofRepeats)));
-    }
-
-    /** Lets the connection's next requests with the same head be answered so. To be called on its event loop, before the reply. */
-    public static void allowRepeats(HttpConnection connection, Repeatable route) {
-        RepeatedRequests repeats = channelOf(connection).pipeline().get(RepeatedRequests.class);
-        if (repeats != null) {
-            repeats.allow(route);
-        }
+                .addBefore(vertx.name(), null, new OneAtATime(memory, idle));
     }
 
     public static Channel channelOf(HttpConnection connection) {

@@ -25,7 +25,6 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     private final RequestMemory memory;
     private final IdleConnections idle;
-    private final Runnable onReplyTaken;
     private final ArrayDeque<Object> pipelined = new ArrayDeque<>(0);
     private RequestMemory.@Nullable Share pipelinedShare;
     private boolean answering;
@@ -40,8 +39,7 @@ final class OneAtATime extends ChannelDuplexHandler {
     private @Nullable ChannelPromise reply;
     private int replyBytes;
 
-    OneAtATime(RequestMemory memory, IdleConnections idle, Runnable onReplyTaken) {
-        this.onReplyTaken = onReplyTaken;
+    OneAtATime(RequestMemory memory, IdleConnections idle) {
         this.idle = idle;
         this.memory = memory;
     }
@@ -105,7 +103,6 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     private void startNext(ChannelHandlerContext connection) {
         answering = false;
-        onReplyTaken.run();
         if (!pipelined.isEmpty() && connection.channel().isActive()) {
             while (!pipelined.isEmpty() && mayPass(pipelined.element())) {
                 pass(connection, pipelined.remove());

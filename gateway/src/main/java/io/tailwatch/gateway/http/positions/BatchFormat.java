@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The forms of the body of {@code POST /v1/positions}. */
 enum BatchFormat {
-    JSON(32 << 20, 32 << 10, "JSON", "positions.bin needs " + PositionBatchCodec.MEDIA_TYPE),
+    JSON(32 << 20, 16 << 10, "JSON", "positions.bin needs " + PositionBatchCodec.MEDIA_TYPE),
     BINARY(
             PositionBatchCodec.HEADER_BYTES + PositionBatch.MAX_SIZE * PositionBatchCodec.RECORD_BYTES,
             320 << 10,

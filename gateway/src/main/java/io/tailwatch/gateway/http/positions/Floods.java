@@ -98,90 +98,35 @@ final class Floods {
                         + " vehicles, repeats, conflicts or invalid ones. Or none of its first has been saved yet");
     }
 
-    /** Where a request comes from. It holds for all that have its connection and head. */
-    static final class Source {
-        private final Program program;
-        private final Attribute<Standing> standing;
-
-        Source(RoutingContext context) {
-            HttpServerRequest request = context.request();
-            Access.Caller caller = Access.callerOf(context);
-            standing = Connections.channelOf(request.connection()).attr(STANDING);
-            program = new Program(
-                    caller == null ? null : caller.token().name(),
-                    Objects.hash(
-                            request.remoteAddress().hostAddress(),
-                            request.getHeader("X-Forwarded-For"),
-                            request.getHeader("User-Agent")));
-        }
-    }
-
-    /** One request, which asks to be let in. */
-    private final class Claim {
-        private final Source source;
-        private final long bytes;
-        private final Sender sender;
-        private final boolean stranger;
-
-        /** A second sender that is liable for it. */
-        private final @Nullable Sender anyNew;
-
-        /** Under the lock. */
-        Claim(Source source, long bytes, boolean isStated) {
-            this.source = source;
-            this.bytes = bytes;
-            sender = new Sender(
-                    source.program,
-                    isStated ? Long.numberOfLeadingZeros(bytes) / 2 : -1,
-                    Objects.requireNonNullElse(source.standing.get(), Standing.NEW));
-            boolean isNew = !strangers.hasHeard(source.program);
-            stranger = strangers.includes(source.program, bytes, nanos.getAsLong());
-            anyNew = stranger && isNew ? sender.anyNewOfItsToken() : null;
-        }
-
-        private List<Debt> debts() {
-            return anyNew == null ? List.of(debtOf(sender)) : List.of(debtOf(sender), debtOf(anyNew));
-        }
-
-        /** The debt whose first outcome it must wait for. */
-        Optional<Debt> trial() {
-            return stranger ? debts().stream().filter(Debt::awaitsFirstOutcome).findFirst() : Optional.empty();
-        }
-
-        @Nullable
-        Pass pass() {
-            synchronized (Floods.this) {
-                List<Debt> charged = debts();
-                // What other new senders have under way counts against this one only once they have wasted much.
-                if (charged.getFirst().isTooHigh(stranger) || charged.getLast().isTooHigh(false)) {
-                    return null;
-                }
-                for (Debt debt : charged) {
-                    debt.bytesInFlight += bytes;
-                }
-                return new Pass((anyNew == null ? sender : anyNew).program, charged, source.standing, bytes, stranger);
-            }
-        }
-    }
-
-    /** Gives null if the request is to be refused, or to wait. */
-    synchronized @Nullable Pass admitAtOnce(Source source, int bytes) {
-        Claim claim = new Claim(source, bytes, true);
-        return claim.trial().isEmpty() ? claim.pass() : null;
-    }
-
     /** Gives null if the request is to be refused. It completes on the request's event loop, nearly always at once. */
-    CompletableFuture<@Nullable Pass> admit(RoutingContext context, Source source) {
+    CompletableFuture<@Nullable Pass> admit(RoutingContext context) {
         HttpServerRequest request = context.request();
+        Access.Caller caller = Access.callerOf(context);
         String length = request.getHeader("Content-Length");
         long bytes = length == null ? UNSTATED_BYTES : Math.min(Long.parseLong(length), Integer.MAX_VALUE);
-        Claim claim;
+        Attribute<Standing> standing =
+                Connections.channelOf(request.connection()).attr(STANDING);
+        var program = new Program(
+                caller == null ? null : caller.token().name(),
+                Objects.hash(
+                        request.remoteAddress().hostAddress(),
+                        request.getHeader("X-Forwarded-For"),
+                        request.getHeader("User-Agent")));
+        var sender = new Sender(
+                program,
+                length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
+                Objects.requireNonNullElse(standing.get(), Standing.NEW));
+        List<Sender> liable;
         CompletableFuture<Boolean> firstOutcome;
         synchronized (this) {
-            claim = new Claim(source, bytes, length != null);
-            Optional<Debt> onTrial = claim.trial();
+            boolean isNew = !strangers.hasHeard(program);
+            boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
+            liable = stranger && isNew ? List.of(sender, sender.anyNewOfItsToken()) : List.of(sender);
+            Optional<Debt> onTrial = stranger
+                    ? debtsOf(liable).stream().filter(Debt::awaitsFirstOutcome).findFirst()
+                    : Optional.empty();
             if (onTrial.isEmpty()) {
-                return CompletableFuture.completedFuture(claim.pass());
+                return CompletableFuture.completedFuture(pass(liable, standing, bytes, stranger));
             }
             firstOutcome = onTrial.get().firstOutcome;
         }
@@ -195,9 +140,26 @@ final class Floods {
                             if (context.response().closed()) {
                                 throw Bodies.cutOff();
                             }
-                            return claim.pass();
+                            return pass(liable, standing, bytes, true);
                         },
                         task -> eventLoop.runOnContext(_ -> task.run()));
+    }
+
+    private synchronized @Nullable Pass pass(
+            List<Sender> liable, Attribute<Standing> standing, long bytes, boolean stranger) {
+        List<Debt> charged = debtsOf(liable);
+        // What other new senders have under way counts against this one only once they have wasted much.
+        if (charged.getFirst().isTooHigh(stranger) || charged.getLast().isTooHigh(false)) {
+            return null;
+        }
+        charged.forEach(debt -> debt.bytesInFlight += bytes);
+        return new Pass(liable.getLast().program, charged, standing, bytes, stranger);
+    }
+
+    /** Of one or two. Every request comes this way, so it makes no stream. */
+    private List<Debt> debtsOf(List<Sender> liable) {
+        Debt first = debtOf(liable.getFirst());
+        return liable.size() == 1 ? List.of(first) : List.of(first, debtOf(liable.getLast()));
     }
 
     private synchronized Debt debtOf(Sender sender) {
@@ -222,7 +184,6 @@ final class Floods {
         private final Attribute<Standing> standing;
         private final long statedBytes;
         private final boolean suspect;
-        private boolean hasJoined;
         private volatile int bytes;
         private volatile Backlogs.@Nullable Backlog backlog;
 
@@ -246,13 +207,10 @@ final class Floods {
             bytes = size;
         }
 
-        /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. Only the first call counts. */
+        /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. */
         void joinBacklog() {
             synchronized (Floods.this) {
-                if (!hasJoined) {
-                    hasJoined = true;
-                    backlog = backlogs.admit(program, bytes, nanos.getAsLong());
-                }
+                backlog = backlogs.admit(program, bytes, nanos.getAsLong());
             }
         }
 

@@ -80,26 +80,14 @@ record OwnTime(Form form, double value) {
 
     /** Reads the parser's value. Null if it is one that senders give for "none". */
     static @Nullable OwnTime read(String name, JsonParser in) throws IOException {
-        return switch (in.currentToken()) {
+        OwnTime time = switch (in.currentToken()) {
             case VALUE_NULL -> null;
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> of(in.getDoubleValue());
-            case START_OBJECT ->
-                in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in).unlessNone();
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new OwnTime(Form.NUMBER, in.getDoubleValue());
+            case START_OBJECT -> in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in);
             case START_ARRAY -> in.nextToken() == JsonToken.END_ARRAY ? null : ofList(in);
-            default -> of(name, in.getText());
+            default -> in.getText().isBlank() ? null : ofText(name, in.getText().strip());
         };
-    }
-
-    static @Nullable OwnTime of(double number) {
-        return new OwnTime(Form.NUMBER, number).unlessNone();
-    }
-
-    static @Nullable OwnTime of(String name, String text) {
-        return text.isBlank() ? null : ofText(name, text.strip()).unlessNone();
-    }
-
-    private @Nullable OwnTime unlessNone() {
-        return value > 0 || form == Form.UNREADABLE ? this : null;
+        return time != null && (time.value > 0 || time.form == Form.UNREADABLE) ? time : null;
     }
 
     private static OwnTime ofList(JsonParser in) throws IOException {

@@ -8,15 +8,12 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.access.Conflicts;
-import io.tailwatch.gateway.http.connections.Connections;
-import io.tailwatch.gateway.http.connections.Repeatable;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
-import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.log.Overload;
@@ -28,18 +25,15 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Failures;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -99,86 +93,40 @@ public final class PositionRoutes {
         return snapper.isDone();
     }
 
-    /** What a request's head decides. */
-    private record Head(RoutingContext request, BatchFormat format, boolean brief, long sender, Floods.Source source) {}
-
-    /** One request whose body has come. */
-    private record Upload(Head head, Floods.Pass pass, RequestMemory.Share share, long startNanos) {}
-
-    /** @param closesInMillis so that a sender which gathers positions knows when to hurry, without a clock */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Answer(byte[] json, OptionalLong closesInMillis) {}
-
-    public void post(RoutingContext request) {
+    public CompletableFuture<byte[]> post(RoutingContext request) {
         long startNanos = System.nanoTime();
         BatchFormat format = BatchFormat.of(request.request().getHeader("Content-Type"));
         // A refusal takes 1 byte and not 35, which helps an overloaded server. Off, as it changes the reply's form;
         // any sender of large batches should ask for it. See journal/the-cost-of-a-position.md.
         boolean brief = Numbers.flag("brief", request.request().getParam("brief"));
-        var head = new Head(request, format, brief, senderOf(request), new Floods.Source(request));
-        CompletableFuture<Answer> answered = floods.admit(request, head.source)
-                .thenCompose(pass ->
-                        pass == null ? bodies.refuseUnread(request, Floods.refusal()) : post(head, pass, startNanos));
-        Replies.whenDone(request, answered, answer -> {
-            if (!request.response().closed()) {
-                answer.closesInMillis.ifPresent(millis ->
-                        request.response().putHeader(PositionBatchCodec.CLOSES_IN_HEADER, Long.toString(millis)));
-                allowRepeats(head);
+        return floods.admit(request)
+                .thenCompose(pass -> pass == null
+                        ? bodies.refuseUnread(request, Floods.refusal())
+                        : post(request, pass, format, brief, startNanos));
+    }
+
+    private CompletableFuture<byte[]> post(
+            RoutingContext request, Floods.Pass pass, BatchFormat format, boolean brief, long startNanos) {
+        CompletableFuture<byte[]> reply = bodies.readInPieces(request, format.maxBytes, (bytes, share) -> {
+            Refusal.requireMajority(parts.liveness());
+            // After a power cut senders repeat all that they hold, and reading it would take the cores from the
+            // replay.
+            if (parts.log().isStarting() && !parts.ready().getAsBoolean()) {
+                throw new PositionLog.OverloadedException(
+                        "the servers are still starting, and no shard has a leader yet");
             }
-            Replies.send(request.response(), answer.json);
+            pass.unpackedTo(bytes.available());
+            boolean big = bytes.available() > format.smallBytes;
+            return CompletableFuture.completedFuture(bytes)
+                    .thenComposeAsync(
+                            body -> read(body, format, pass)
+                                    .thenCompose(
+                                            positions -> answer(request, positions, brief, share, startNanos, pass)),
+                            bodies.executor(big, Priority.SAVING));
         });
-    }
-
-    private CompletableFuture<Answer> post(Head head, Floods.Pass pass, long startNanos) {
-        return bodies.readInPieces(
-                        head.request,
-                        head.format.maxBytes,
-                        (body, share) -> take(new Upload(head, pass, share, startNanos), body))
-                .whenComplete((_, _) -> pass.end())
-                .exceptionally(failure -> {
-                    throw head.format.explain(Refusal.of(failure));
-                });
-    }
-
-    /** Unless its head asks for more than a repeat gets: unpacking, or other headers in the reply. */
-    private void allowRepeats(Head head) {
-        HttpServerRequest request = head.request.request();
-        if (request.getHeader("Content-Encoding") != null || request.getHeader("Origin") != null) {
-            return;
-        }
-        BooleanSupplier isLetIn = Access.whileUnchanged(head.request, parts.tokens());
-        Connections.allowRepeats(request.connection(), (body, share) -> {
-            long startNanos = System.nanoTime();
-            Floods.Pass pass = isLetIn.getAsBoolean() && !parts.givesUpClients()
-                    ? floods.admitAtOnce(head.source, body.available())
-                    : null;
-            if (pass == null) {
-                return CompletableFuture.failedFuture(Floods.refusal());
-            }
-            return CompletableFuture.completedFuture(new Upload(head, pass, share, startNanos))
-                    .thenCompose(upload -> take(upload, body))
-                    .whenComplete((_, _) -> pass.end())
-                    .thenApply(answer -> new Repeatable.Reply(
-                            answer.closesInMillis.isEmpty()
-                                    ? ""
-                                    : PositionBatchCodec.CLOSES_IN_HEADER + ": " + answer.closesInMillis.getAsLong()
-                                            + "\r\n",
-                            answer.json));
+        return reply.whenComplete((_, _) -> pass.end()).exceptionally(failure -> {
+            throw format.explain(Refusal.of(failure));
         });
-    }
-
-    private CompletableFuture<Answer> take(Upload upload, Body body) {
-        Refusal.requireMajority(parts.liveness());
-        // After a power cut senders repeat all that they hold, and reading it would take the cores from the replay.
-        if (parts.log().isStarting() && !parts.ready().getAsBoolean()) {
-            throw new PositionLog.OverloadedException("the servers are still starting, and no shard has a leader yet");
-        }
-        BatchFormat format = upload.head.format;
-        upload.pass.unpackedTo(body.available());
-        return CompletableFuture.completedFuture(body)
-                .thenComposeAsync(
-                        _ -> read(body, format, upload.pass).thenCompose(positions -> answer(upload, positions)),
-                        bodies.executor(body.available() > format.smallBytes, Priority.SAVING));
     }
 
     private CompletableFuture<CheckedPositions> read(Body body, BatchFormat format, Floods.Pass pass) {
@@ -217,18 +165,23 @@ public final class PositionRoutes {
                 || (tick >= schedule.lastClosedAt(now) && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD);
     }
 
-    private CompletableFuture<Answer> answer(Upload upload, CheckedPositions positions) {
-        Floods.Pass pass = upload.pass;
+    private CompletableFuture<byte[]> answer(
+            RoutingContext request,
+            CheckedPositions positions,
+            boolean brief,
+            RequestMemory.Share share,
+            long startNanos,
+            Floods.Pass pass) {
         if (positions.details().size() > 0
-                && !upload.share.add((long) INVALID_BYTES * positions.details().size())) {
+                && !share.add((long) INVALID_BYTES * positions.details().size())) {
             throw RequestMemory.full();
         }
-        OptionalLong closesInMillis = closesInMillis(positions.tick());
+        tellOfClose(request, positions.tick());
         return ownership
                 .save(
                         positions.tick(),
                         positions.points(),
-                        () -> save(upload.head.sender | (pass.isSuspect() ? PositionLog.APART : 0), positions))
+                        () -> save(senderOf(request) | (pass.isSuspect() ? PositionLog.APART : 0), positions))
                 .thenApply(positions.times()::asSent)
                 .whenComplete((_, failure) -> {
                     if (failure != null && Failures.cause(failure) instanceof PositionLog.OverloadedException refused) {
@@ -236,9 +189,9 @@ public final class PositionRoutes {
                     }
                 })
                 .thenCompose(outcomes -> {
-                    acknowledgement.record(Duration.ofNanos(System.nanoTime() - upload.startNanos));
+                    acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
                     return CompletableFuture.supplyAsync(
-                            () -> new Answer(receipt(upload.head, positions, outcomes, pass), closesInMillis),
+                            () -> receipt(request, positions, outcomes, brief, pass),
                             pass.yields()
                                     ? parts.platform().workers(Priority.BACKGROUND)
                                     : bodies.executor(
@@ -252,12 +205,14 @@ public final class PositionRoutes {
                 && Arrays.equals(outcomes, 0, outcomes.length - 1, outcomes, 1, outcomes.length);
     }
 
-    private OptionalLong closesInMillis(long tick) {
+    /** So that a sender which gathers positions knows when to hurry, without a clock. */
+    private void tellOfClose(RoutingContext request, long tick) {
         Schedule schedule = parts.config().schedule();
         long now = parts.liveness().nowMillis();
-        return !schedule.manual() && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD
-                ? OptionalLong.of(schedule.closeMillis(tick) - now)
-                : OptionalLong.empty();
+        if (!schedule.manual() && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD) {
+            request.response()
+                    .putHeader(PositionBatchCodec.CLOSES_IN_HEADER, Long.toString(schedule.closeMillis(tick) - now));
+        }
     }
 
     /** By the token's name, so that a new secret renews no ration. */
@@ -311,7 +266,8 @@ public final class PositionRoutes {
     }
 
     /** Counts the outcomes for the metrics, the sender's ration and the audit log, and writes the reply. */
-    private byte[] receipt(Head head, CheckedPositions positions, byte[] outcomes, Floods.Pass pass) {
+    private byte[] receipt(
+            RoutingContext request, CheckedPositions positions, byte[] outcomes, boolean brief, Floods.Pass pass) {
         int[] counts = new int[byOutcome.length];
         int wasted = 0;
         for (int from = 0, to; from < outcomes.length; from = to) {
@@ -330,9 +286,9 @@ public final class PositionRoutes {
         }
         fixMeters.count(positions.times(), outcomes);
         if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
-            note(head.request, Conflicts.of(positions.vehicles(), outcomes));
+            note(request, Conflicts.of(positions.vehicles(), outcomes));
         }
-        return ReceiptJson.write(positions, outcomes, counts[Outcome.ACCEPTED.code()], head.brief, this::currentTick);
+        return ReceiptJson.write(positions, outcomes, counts[Outcome.ACCEPTED.code()], brief, this::currentTick);
     }
 
     /** Not what a fault does to any sender, such as a backlog of repeats for closed ticks. */

@@ -15,12 +15,9 @@ import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the JSON body of {@code POST /v1/positions} in one pass. It reads any JSON, and leaves what is flat to {@link FlatPositions}. */
+/** Reads the JSON body of {@code POST /v1/positions} in one pass. */
 final class PositionsJson {
     private static final int MOST_EXPECTED = 32;
-
-    /** A larger body is not copied, but let go of piece by piece. */
-    private static final int MOST_FLAT_BYTES = 1 << 20;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             // Python writes NaN for a missing number, most often in a field that is ignored.
@@ -42,35 +39,14 @@ final class PositionsJson {
         this.batch = batch;
     }
 
-    /** @param onTick hears the tick that the batch names as soon as it has been read, and may hear it twice */
+    /** @param onTick hears the tick that the batch names as soon as it has been read */
     static StatedBatch read(Body json, RoadGraph graph, Schedule schedule, LongConsumer onTick) {
-        if (json.available() > MOST_FLAT_BYTES) {
-            return readAny(json, graph, schedule, onTick);
-        }
-        byte[] bytes = json.readAllBytes();
-        var batch = new StatedBatch(graph, schedule);
-        return new FlatPositions(bytes, batch).read(onTick) ? batch : readAny(Body.of(bytes), graph, schedule, onTick);
-    }
-
-    static StatedBatch readAny(Body json, RoadGraph graph, Schedule schedule, LongConsumer onTick) {
         var batch = new StatedBatch(graph, schedule);
         try (JsonParser in = FACTORY.createParser(json)) {
             new PositionsJson(in, batch).envelope(onTick);
             return batch;
         } catch (IOException e) {
             throw Refusal.badJson(e);
-        }
-    }
-
-    /** Reads the fields of the object that begins there. Gives where it ends, or -1 if it is not JSON. */
-    static int readFields(byte[] json, int from, StatedBatch batch) {
-        try (JsonParser in = FACTORY.createParser(json, from, json.length - from)) {
-            in.nextToken();
-            new PositionsJson(in, batch).fields();
-            long length = in.currentLocation().getByteOffset();
-            return length < 0 ? -1 : from + (int) length;
-        } catch (IOException _) {
-            return -1;
         }
     }
 

@@ -80,22 +80,14 @@ final class StatedBatch {
         maxAgeMillis = Numbers.whole(MAX_AGE, text, 0, Schedule.LONGEST_MAX_AGE_MILLIS);
     }
 
-    /** It also takes back all of a position that has begun and not ended. */
     void beginPosition() {
-        int index = positions.size();
-        if (index == PositionBatch.MAX_SIZE) {
+        if (positions.size() == PositionBatch.MAX_SIZE) {
             throw CheckedPositions.tooMany();
         }
         fields.clear();
         named.clear();
         firstFault = null;
         times = 0;
-        while (!ownTimes.isEmpty() && ownTimes.getLast().index == index) {
-            ownTimes.removeLast();
-        }
-        if (hasOwnTick()) {
-            ownTicks.size(ownTicks.size() - 2);
-        }
     }
 
     /** For each that is given to the {@link #fields}, or is null. */

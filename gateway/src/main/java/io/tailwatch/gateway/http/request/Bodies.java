@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 /** Reads request bodies whatever their content type says, and charges them until they are answered. */
 public final class Bodies {
     /** Charged to every request, so that a flood of tiny ones is bounded too. */
-    public static final int OVERHEAD_BYTES = 4096;
+    private static final int OVERHEAD_BYTES = 4096;
 
     /**
      * A flood ignores refusals but waits for them, so a body that is refused for what it is or for overload is answered

@@ -23,14 +23,7 @@ public final class Body extends InputStream {
     }
 
     public static Body of(byte[] bytes) {
-        return of(bytes, 0);
-    }
-
-    public static Body of(byte[] bytes, int from) {
-        Body body = new Body(List.of(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes))));
-        body.readOfFirst = from;
-        body.left -= from;
-        return body;
+        return new Body(List.of(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes))));
     }
 
     /** All that is unread. */

@@ -58,10 +58,6 @@ public record GatewayParts(
                 .host();
     }
 
-    public boolean givesUpClients() {
-        return Drain.of(liveness, self.id()).givesUp(Drain.Work.CLIENTS);
-    }
-
     public boolean isStopping() {
         Drain drain = Drain.of(liveness, self.id());
         return drain.cause() == Drain.Cause.STOPPING && drain.givesUp(Drain.Work.CLIENTS);

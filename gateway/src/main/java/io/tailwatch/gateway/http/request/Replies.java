@@ -47,7 +47,7 @@ public final class Replies {
         send(response.setStatusCode(refusal.status()), refusal.body());
     }
 
-    public static void send(HttpServerResponse response, Object reply) {
+    private static void send(HttpServerResponse response, Object reply) {
         if (!response.closed()) {
             byte[] json = reply instanceof byte[] bytes ? bytes : Json.write(reply);
             response.putHeader("Content-Type", "application/json").end(Buffer.buffer(json));

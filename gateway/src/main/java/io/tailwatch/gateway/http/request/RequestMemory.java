@@ -79,7 +79,7 @@ public final class RequestMemory {
         }
 
         /** From now on it waits for the server, and gives way to no other. False if it has been released. */
-        public boolean settle() {
+        boolean settle() {
             synchronized (RequestMemory.this) {
                 settled += awaitingClients.remove(this) ? bytes : 0;
                 return !released;

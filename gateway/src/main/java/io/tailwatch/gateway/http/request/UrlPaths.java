@@ -56,8 +56,10 @@ public final class UrlPaths {
 
     /** A lenient decoder reads every wrong byte as the same character. */
     private static boolean isUtf8(String path) {
-        if (path.chars().anyMatch(character -> character > 0x7f)) {
-            return false;
+        for (int i = 0; i < path.length(); i++) {
+            if (path.charAt(i) > 0x7f) {
+                return false;
+            }
         }
         try {
             if (path.contains("%")) {

@@ -84,7 +84,7 @@ class CrowdTest {
             }
         };
         new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle, () -> false), quickEventLoop)
-                .writeInbound(new EmbeddedChannel(new OneAtATime(RequestMemory.ofThisProcess(), idle, () -> {})));
+                .writeInbound(new EmbeddedChannel(new OneAtATime(RequestMemory.ofThisProcess(), idle)));
 
         nanos.set(Duration.ofMinutes(1).toNanos());
         assertThat(idle.takeLongestIdle(1)).isEmpty();

@@ -25,8 +25,7 @@ import org.junit.jupiter.api.Test;
 class OneAtATimeTest {
     private final AtomicLong nanos = new AtomicLong();
     private final IdleConnections idle = new IdleConnections(nanos::get);
-    private final EmbeddedChannel connection =
-            new EmbeddedChannel(new OneAtATime(new RequestMemory(1 << 20), idle, () -> {}));
+    private final EmbeddedChannel connection = new EmbeddedChannel(new OneAtATime(new RequestMemory(1 << 20), idle));
 
     private boolean givesWay() {
         nanos.addAndGet(Duration.ofSeconds(1).toNanos());
@@ -63,7 +62,7 @@ class OneAtATimeTest {
     void aConnectionIsNotIdleWhileItsReplyHasYetToBegin() {
         List<Object> events = new ArrayList<>();
         var connection = new EmbeddedChannel(
-                new OneAtATime(new RequestMemory(1 << 20), new IdleConnections(() -> 0), () -> {}),
+                new OneAtATime(new RequestMemory(1 << 20), new IdleConnections(() -> 0)),
                 new ChannelInboundHandlerAdapter() {
                     @Override
                     public void userEventTriggered(ChannelHandlerContext context, Object event) {

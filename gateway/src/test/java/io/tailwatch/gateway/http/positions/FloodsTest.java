@@ -51,7 +51,7 @@ class FloodsTest {
 
     /** Nothing is answered, so each request comes on a new connection. */
     private void admit(RoutingContext request) {
-        CompletableFuture<Floods.@Nullable Pass> admitted = floods.admit(request, new Floods.Source(request));
+        CompletableFuture<Floods.@Nullable Pass> admitted = floods.admit(request);
         arrivals.add(new Arrival(admitted, !admitted.isDone()));
         Futures.ifSucceeds(
                 admitted.thenApply(_ -> request.request()),
