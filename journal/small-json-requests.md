@@ -3,7 +3,7 @@
 **Problem.** Firms send JSON with UUIDs, coordinates, bearings and times, 10 to 500 fixes a request. The goal was the country by night within 1.5 times the CPU of binary batches with numbers.
 At 10 a request it had never run, and a request was thought to cost 0.5 ms. That figure came from young, starved servers.
 
-RESULTS
+With both patches below, a quarter of the country took 1.6, 1.9 and 2.2 times the CPU of binary batches, at 500, 50 and 10 fixes a request. **The goal is missed.**
 
 ## The limit
 
