@@ -33,7 +33,7 @@ It costs a third copy of each result, and every replica serves: each keys for it
 
 ## Distance
 
-A zone's *distance* is the shortest of the first thousand round trips to it. Load cannot lengthen that, and a link that slows later is sick and not far. A server's own distance was one number for all
+A zone's *distance* is about the shortest of the first thousand round trips to it. Load cannot lengthen that, and a link that slows later is sick and not far. A server's own distance was one number for all
 its neighbours, which changed when its near ones were lost. These now add to it: the silence that makes a peer quiet (1.5 R), a seal's wait for a gateway (2.5 R), an overdue save (2 R), and an overdue copy (1 R).
 Elections already added twice the last round trip. The 350 ms that make a suspect are unchanged.
 
@@ -57,6 +57,7 @@ When all are slow, none is asked. A follower that lacks the epoch's keys decline
 ## Wrong guesses
 
 - **That the watermark could leave 20 ms before the close, as in one data centre.** What a gateway takes after it then loses the race with a distant seal. One batch did, in 40 ticks: 0.012% of all positions.
+- **That the very shortest round trip is the distance.** In one seed a suspend shortened one, and its server called itself sick for good. The four shortest batches of twenty are now ignored.
 - **That a round trip is what a hop costs.** At 70 ms the seal still takes 2 R, and the copy 1.6.
 
 ## Not built

@@ -2,38 +2,58 @@ package io.tailwatch.transport.detector;
 
 import static io.tailwatch.transport.detector.DetectorTimes.MILLI;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * How far each zone is from this server: the shortest of the first round trips to any of its servers. Later ones do not count, so a
+ * How far each zone is from this server: about the shortest of the first round trips to any of its servers. Later ones do not count, so a
  * link that becomes slow is told from one that is long. See journal/three-sites.md. Written on one thread, and read on any.
  */
 final class ZoneDistances {
-    /** The few round trips to a server that is no neighbour are made when something is slow. */
-    private static final int LEAST_SAMPLES = 20;
+    /** Round trips count by the shortest of each so many. The few to a server that is no neighbour are made when something is slow. */
+    private static final int BATCH = 20;
 
-    /** About a minute's beats. Over months, a clock that slips would make some round trip seem short. */
-    private static final int MOST_SAMPLES = 1_000;
+    /** About a minute's beats. */
+    private static final int MOST_BATCHES = 50;
+
+    /** A suspend, or a leap of either clock, makes the round trips that span it seem short. So the shortest batches are ignored. */
+    private static final int IGNORED_BATCHES = 4;
 
     /** No tick is in time over more. */
     private static final long MOST_NANOS = 150 * MILLI;
 
-    private record Shortest(long nanos, int samples) {}
+    private static final class Zone {
+        private final List<Long> shortestOfBatches = new ArrayList<>();
+        private long shortest = MOST_NANOS;
+        private int samples;
+        private volatile long nanos;
 
-    private final Map<String, Shortest> byZone = new ConcurrentHashMap<>();
+        void add(long roundTripNanos) {
+            if (roundTripNanos < 0 || shortestOfBatches.size() == MOST_BATCHES) {
+                return;
+            }
+            shortest = Math.min(shortest, roundTripNanos);
+            if (++samples % BATCH == 0) {
+                shortestOfBatches.add(shortest);
+                Collections.sort(shortestOfBatches);
+                nanos = shortestOfBatches.get(Math.min(IGNORED_BATCHES, (shortestOfBatches.size() - 1) / 2));
+                shortest = MOST_NANOS;
+            }
+        }
+    }
+
+    private final Map<String, Zone> byName = new ConcurrentHashMap<>();
 
     void add(String zone, long roundTripNanos) {
-        Shortest known = byZone.getOrDefault(zone, new Shortest(MOST_NANOS, 0));
-        // One that spans a suspend of this machine is negative.
-        if (roundTripNanos >= 0 && known.samples < MOST_SAMPLES) {
-            byZone.put(zone, new Shortest(Math.min(known.nanos, roundTripNanos), known.samples + 1));
-        }
+        byName.computeIfAbsent(zone, _ -> new Zone()).add(roundTripNanos);
     }
 
     /** 0 until it has been measured. */
     long nanosTo(String zone) {
-        Shortest known = byZone.get(zone);
-        return known == null || known.samples < LEAST_SAMPLES ? 0 : known.nanos;
+        Zone known = byName.get(zone);
+        return known == null ? 0 : known.nanos;
     }
 }

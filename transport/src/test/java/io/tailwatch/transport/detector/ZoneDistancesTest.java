@@ -67,6 +67,17 @@ class ZoneDistancesTest {
     }
 
     @Test
+    void aRoundTripThatASuspendHasShortenedIsNoDistance() {
+        var distances = new ZoneDistances();
+
+        for (int beat = 0; beat < 500; beat++) {
+            distances.add("west", (beat == 30 || beat == 200 ? 2 : 70) * MILLI);
+        }
+
+        assertThat(distances.nanosTo("west")).isEqualTo(70 * MILLI);
+    }
+
+    @Test
     void neitherASuspendNorAFewSlowRoundTripsAreADistance() {
         var distances = new ZoneDistances();
 
