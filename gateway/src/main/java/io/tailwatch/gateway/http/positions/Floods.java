@@ -122,10 +122,9 @@ final class Floods {
             boolean isNew = !strangers.hasHeard(program);
             boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
             liable = stranger && isNew ? List.of(sender, sender.anyNewOfItsToken()) : List.of(sender);
-            Optional<Debt> onTrial = liable.stream()
-                    .map(this::debtOf)
-                    .filter(debt -> stranger && debt.awaitsFirstOutcome())
-                    .findFirst();
+            Optional<Debt> onTrial = stranger
+                    ? debtsOf(liable).stream().filter(Debt::awaitsFirstOutcome).findFirst()
+                    : Optional.empty();
             if (onTrial.isEmpty()) {
                 return CompletableFuture.completedFuture(pass(liable, standing, bytes, stranger));
             }
@@ -148,13 +147,19 @@ final class Floods {
 
     private synchronized @Nullable Pass pass(
             List<Sender> liable, Attribute<Standing> standing, long bytes, boolean stranger) {
-        List<Debt> charged = liable.stream().map(this::debtOf).toList();
+        List<Debt> charged = debtsOf(liable);
         // What other new senders have under way counts against this one only once they have wasted much.
         if (charged.getFirst().isTooHigh(stranger) || charged.getLast().isTooHigh(false)) {
             return null;
         }
         charged.forEach(debt -> debt.bytesInFlight += bytes);
         return new Pass(liable.getLast().program, charged, standing, bytes, stranger);
+    }
+
+    /** Of one or two. Every request comes this way, so it makes no stream. */
+    private List<Debt> debtsOf(List<Sender> liable) {
+        Debt first = debtOf(liable.getFirst());
+        return liable.size() == 1 ? List.of(first) : List.of(first, debtOf(liable.getLast()));
     }
 
     private synchronized Debt debtOf(Sender sender) {
@@ -190,7 +195,8 @@ final class Floods {
             this.statedBytes = statedBytes;
             suspect = stranger
                     || standing.get() == Standing.WASTING
-                    || charged.stream().anyMatch(Debt::owesMuch);
+                    || charged.getFirst().owesMuch()
+                    || charged.getLast().owesMuch();
         }
 
         boolean isSuspect() {
