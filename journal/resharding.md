@@ -45,6 +45,7 @@ A quarter city (500,000 vehicles, 12,500 queries, everyday) grew from five serve
 | Against the oracle | Cut off by a time limit | 80 of 80 |
 
 - **The start of the copy is not free on full servers.** With names, the ticks from 5 to 8 s after it were stale, and CPU was up to twice the usual for 12 s. Cold code and growing tables are likely, since all new shards begin at once, but it was not traced. Starting them in turns, and reading at background priority until the cut is named, are untried.
+  By reading, `Filler` also leaves a search its cores only once it has caught up, since it goes by the copied tick's close. Two servers that joined three on four shared cores overloaded them before any copy began, so that run showed nothing.
 - The first row is from a minute after the servers joined, when they were still compiling. So the table overstates what the shards gain. No run had eight servers and five shards for as long.
 - No larger load or cluster was run.
 

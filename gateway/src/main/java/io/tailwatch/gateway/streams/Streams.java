@@ -11,7 +11,6 @@ import io.tailwatch.model.Status;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -60,7 +59,6 @@ public final class Streams {
     private final List<Subscriber> all = new ArrayList<>();
     private final AtomicInteger places = new AtomicInteger();
     private final StreamRoom streamRoom;
-    private final BacklogRehearsal rehearsal;
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
     private volatile long lastToBeHad = Long.MAX_VALUE;
@@ -86,7 +84,6 @@ public final class Streams {
                 .register(registry);
         dispatcher = new Dispatcher(parts, outbox, room, names);
         streamRoom = new StreamRoom(parts, places);
-        rehearsal = new BacklogRehearsal(platform.workers(Priority.LIVE));
         Gauge.builder("tailwatch.streams.room", streamRoom::left)
                 .description("New streams that the cluster can take, and still hold all after a loss")
                 .register(registry);
@@ -100,10 +97,6 @@ public final class Streams {
 
     public long nameBytes() {
         return names.cache().bytes();
-    }
-
-    public BacklogRehearsal rehearsal() {
-        return rehearsal;
     }
 
     public StreamRoom room() {

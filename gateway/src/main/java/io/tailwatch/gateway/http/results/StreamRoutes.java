@@ -147,11 +147,6 @@ public final class StreamRoutes {
         fromTick.ifPresent(tick -> AuditedRequest.actsOn(context, "from", tick));
         String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
         long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);
-        if (isCold() && !parts.ready().getAsBoolean()) {
-            parts.streams()
-                    .rehearsal()
-                    .expect(format, parts.streams().nextTick().orElse(0));
-        }
         Refusal.requireMajority(parts.liveness());
         Replies.whenDone(
                 context,
