@@ -1,5 +1,7 @@
 # A crowd of connections, without a rate
 
+> **Partly overturned.** Handshakes now take turns by time, and yield to a search: see [a-lost-servers-streams](a-lost-servers-streams.md).
+
 [A crowd of resumes](a-crowd-of-resumes.md) admitted 200 connections a second for each core, a tenth of that while a tick was on its way, and let known addresses go first. Past ticks had a rate of the same kind.
 
 - A load balancer gives everyone one address. While 6,000 subscribers connected through one, no position was saved, and `/healthz` took 20 s.
