@@ -75,6 +75,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 | [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
+| [covered-teams](covered-teams.md) | Why did a fault in one team cost the other results? | A covered team waits for its server, and duplicates go last | |
 | [teams](teams.md) | Can spare servers make a stall cost nothing? | Teams that form and merge by time and memory: 0.11 ticks lost to pauses, against 1.95 | |
 
 ## Saving positions
@@ -99,7 +100,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | Yes |
 | [kafka-as-a-peer](kafka-as-a-peer.md) | What does the same position cost Kafka? | About the same, with a record for each | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
-| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free; in Kafka, that of the record's timestamp | |
+| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes; in Kafka, that of the record's timestamp | |
+| [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | Not yet. Names in results stand in the way, and at 10 fixes a request the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 
@@ -116,7 +118,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
 | [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | In part: see [results-in-parts](results-in-parts.md) |
 | [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
-| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Yes |
+| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Partly: see [a-lost-servers-streams](a-lost-servers-streams.md) |
 | [browsers](browsers.md) | How does a plain `EventSource` outlast a fault? | It gets a stream that ends, never an error | Yes |
 | [clients-that-stall](clients-that-stall.md) | What may a client that never reads cost? | Only its share of memory, until another needs it | Yes |
 | [client](client.md) | When should the client leave a server? | When it has answered nothing for 200 ms | Yes |

@@ -77,6 +77,7 @@ public final class PositionFields {
     private static final Pattern WORDS = Pattern.compile("[\\p{L} /?-]+");
 
     private final RoadGraph graph;
+    private final Names.Hasher hasher = new Names.Hasher();
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
     private final Map<Field, String> faults = new EnumMap<>(Field.class);
@@ -100,7 +101,9 @@ public final class PositionFields {
     }
 
     public void clear() {
-        faults.clear();
+        if (!faults.isEmpty()) {
+            faults.clear();
+        }
         given.clear();
         bearings.clear();
         vehicleAsGiven = "";
@@ -116,7 +119,7 @@ public final class PositionFields {
         }
         given.add(Field.VEHICLE);
         try {
-            vehicle = Names.number(id);
+            vehicle = hasher.number(id);
             name = Names.nameOf(id);
         } catch (BadInputException noName) {
             vehicleAsGiven = id;
@@ -262,7 +265,7 @@ public final class PositionFields {
             return;
         }
         try {
-            long number = Names.number(text);
+            long number = hasher.number(text);
             if (name == null && vehicleAgreesWith(number) && (!isRead(Field.VEHICLE_TEXT) || vehicleOfText == number)) {
                 vehicle = number;
                 name = Names.nameOf(text);
