@@ -24,7 +24,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [live-map](live-map/README.md) | The rider's, the incident's and the cluster's view | 0 | 0 | 0 | 16 | 0 |
 | [memory](memory/README.md) | Exhausted heaps, admission and floods | 1 | 1 | 0 | 17 | 0 |
 | [operations](operations/README.md) | Founding, adding and retiring servers, alerts and load balancers | 0 | 0 | 0 | 30 | 0 |
-| [queries](queries/README.md) | Adding, replacing and ending queries and feeds | 0 | 0 | 0 | 16 | 0 |
+| [queries](queries/README.md) | Adding, replacing and ending queries and feeds | 1 | 0 | 0 | 16 | 0 |
 | [replication](replication/README.md) | Raft, elections, disks and shards' leases | 2 | 1 | 3 | 46 | 0 |
 | [restores](restores/README.md) | Backups, snapshots and restored clusters | 0 | 0 | 0 | 18 | 29 |
 | [results](results/README.md) | Matching, streams and resumes | 1 | 2 | 0 | 19 | 0 |
