@@ -1,7 +1,7 @@
 # A quarter off matching by day
 
 The aim was a third off matching for the country by day, with less of it after the close. **Replayed regions of the full day take 0.73 to 0.79 of their time, and smaller maps 0.82. So the aim is missed.**
-Half of the gain needs riders with several queries. On ten separate machines, the first run showed only about 5%, on other hosts than the run before, and [long pauses](#long-pauses).
+Half of the gain needs riders with several queries. On ten separate machines, matching took 9.9 and 11.2 core-seconds a tick with release 16a7ad5a, and 9.5, 8.4 and 8.3 with builds that have this and other changes. Hosts differ between those runs, and the first two builds had [long pauses](#long-pauses).
 
 ## How it was measured
 
@@ -66,13 +66,14 @@ On separate machines, large regions had one pause of 3 µs a path about every 20
 The ticks fit a rule that built all clusters at once when a quarter of the paths had come since the last build. They also fit the last step of a stepwise build. Neither looked at the hurry.
 
 Now only one load that brings over half of the paths builds at once. The others measure in 18 slices over six pauses, and a hurried pause does one. Adoption takes at most 32,768 paths, and none in a hurry.
+With that, the day on ten machines had no start over 200 ms late and was 99.99% on time, against 7 such starts and 99.87% for the same seed just before: one run each. The builds differed in other changes too, and the cause was never seen in a profile.
 For 1.3M paths, starting a build still takes about 320 ms of CPU in one piece, sorting loose rows 120, and a step of prediction's index up to 270.
 
 ## What stands in the way
 
 The profile is still flat. In a full region of 1,050 ms, the forest's searches take 455, its upkeep 140, prediction 250 and paths' upkeep 150.
 
-**One costly search in ten is of a rider that flickers evenly, and those take two fifths of the forest's searching.** Each opens about 900 nodes and keeps 1,000 entries. Every vehicle on the way between its two places ties to within the landmarks' error.
+**One costly search in ten is of a rider that flickers evenly, and those take two fifths of the forest's searching.** Each opens 500 to 900 nodes and keeps 1,000 entries. Every vehicle on the way between its two places ties to within the landmarks' error.
 
 | Design, priced from counts and not built | Gain |
 | --- | --- |
