@@ -134,7 +134,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
 | [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 | [two-losses](two-losses.md) | Why did two lost servers cost over a tick? | The detector, a resume, elections and the client each still assumed one | Yes |
-| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms, and yield to a tick's search | Yes |
+| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms. Cold code is the larger cost. | Partly |
 | [five-replicas](five-replicas.md) | How can two lost servers cost no generation and no result? | Five replicas and three copies of each result, if `init` is told to | Yes |
 
 ## Faults, starts and memory

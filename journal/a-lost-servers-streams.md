@@ -30,7 +30,8 @@ So a survivor's 12,500 need 4 core-seconds at least, and took 12 on four cores. 
 ## What made positions late
 
 A loop was given 32 new connections in a turn. But that paced only what had arrived by then. A greeting that came later, and every second flight, ran as it was read, and a loop reads thousands of sockets at a time.
-Now all bytes before a handshake's end wait for a turn. Those that have begun go first, and then the newest greeting. While the server's own region is searching, turns take an eighth of the time.
+Now all bytes before a handshake's end wait for a turn. Those that have begun go first, and then the newest greeting.
+At first turns also *yielded*: they took an eighth of the time while the server's own region was searching.
 
 ## Runs
 
@@ -40,14 +41,20 @@ Each row is one run, on a machine that was busy with other work. The first three
 | --- | ---: | --- | ---: | ---: | ---: | --- |
 | One of two cores | 6,250 | No | 7.3 | 436 | 2,000 | All on time |
 | | | No | 7.5 | 414 | 0 | All on time |
-| | | Yes | 9.5 | 177 | 0 | All on time |
+| | | Yielding | 9.5 | 177 | 0 | All on time |
 | One of four cores | 12,500 | No | 4.9 | 158 | 0 | All on time |
-| | | Yes | 5.9 | 173 | 0 | All on time |
-| | | Yes | 6.1 | 225 | 0 | All on time |
-| Four of one core, after a real loss, with twice the queries | 12,500 | Yes | 19.0 | 311 | 0 | 10 ticks' worth lost |
+| | | Yielding | 5.9 | 173 | 0 | All on time |
+| | | Yielding | 6.1 | 225 | 0 | All on time |
+| Two of two cores, after a real loss | 12,500 | No | 6.9 | 383 | About 2,000 | All on time |
+| | | No | 5.0 | 317 | 0 | Only the loss's own tick was stale |
+| | | Yielding | 11.0 | 245 | 2,000 | The same |
+| | | Yielding | 7.9 | 320 | 0 | All on time |
+| | | **Yes** | 6.8 | 391 | 0 | Only the loss's own tick was stale |
+| Four of one core, after a real loss, with twice the queries | 12,500 | Yielding | 19.0 | 311 | 0 | 10 ticks' worth lost |
 
-So a survivor of four cores meets the goal with or without turns. They pay on fewer cores, and cost a fifth to a quarter more time until the last stream is open.
-The yielding was not measured by itself. All 50,000 on five servers were not run.
+So a survivor of four cores meets the goal with or without turns. The yielding saved no result, and put the last stream off by seconds, so it was taken out.
+Turns stay, since they bound a wait that had no bound. Their measured gain is weak: a request was late in one of seven runs with them, and in two of five without. Only one run had them as they are now.
+All 50,000 on five servers were not run.
 
 **What stands in the way** is cold code. The compilers and the interpreter are nearly half of the cost, and take a server of one core for seconds, whatever is paced.
 The training run opens no single JSON stream, and that is the next thing to try.

@@ -1,6 +1,6 @@
 # A crowd of connections, without a rate
 
-> **Partly overturned.** Handshakes now take turns by time, and yield to a search: see [a-lost-servers-streams](a-lost-servers-streams.md).
+> **Partly overturned.** Handshakes now take turns by time: see [a-lost-servers-streams](a-lost-servers-streams.md).
 
 [A crowd of resumes](a-crowd-of-resumes.md) admitted 200 connections a second for each core, a tenth of that while a tick was on its way, and let known addresses go first. Past ticks had a rate of the same kind.
 

@@ -72,8 +72,7 @@ public final class ArchiveGateway implements AutoCloseable {
 
     private ArchiveGateway(Parts parts, Tokens first) {
         platform = new ThreadPlatform(1);
-        eventLoop = Gateway.eventLoops(
-                1, new ConnectionLimit(MOST_CONNECTIONS, 1, parts.certificate() != null, idle, () -> false));
+        eventLoop = Gateway.eventLoops(1, new ConnectionLimit(MOST_CONNECTIONS, 1, parts.certificate() != null, idle));
         audit = new AuditLog(parts.auditFolder(), platform, parts.registry());
         access = new PlainAccess(
                 new TokenFile(parts.tokensFile(), first, platform.newDiskLoop("tokens"), platform::nanos), audit);

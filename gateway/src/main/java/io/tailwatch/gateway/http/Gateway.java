@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import io.tailwatch.control.steering.Progress;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.connections.ConnectionLimit;
@@ -11,7 +10,6 @@ import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.tls.KeyFiles;
@@ -87,8 +85,7 @@ public final class Gateway implements AutoCloseable {
                 parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);
         IdleConnections idle = new IdleConnections(parts.platform()::nanos);
-        ConnectionLimit limit =
-                new ConnectionLimit(maxConnections, loops, parts.keys() != null, idle, () -> isSearching(parts));
+        ConnectionLimit limit = new ConnectionLimit(maxConnections, loops, parts.keys() != null, idle);
         Vertx eventLoops = eventLoops(loops, limit);
         AuditLog audit = new AuditLog(parts);
         LoadBoard loads = new LoadBoard(parts);
@@ -125,16 +122,6 @@ public final class Gateway implements AutoCloseable {
         // On a loop of its own, since workers can be busy for seconds.
         parts.platform().newLoop("access").every(Access.REVIEW, routes.access()::review);
         return gateway;
-    }
-
-    /** Event loops go before matching, so a crowd's handshakes would otherwise cost everybody's results. */
-    private static boolean isSearching(GatewayParts parts) {
-        Schedule schedule = parts.config().schedule();
-        long now = parts.liveness().nowMillis();
-        long closed = schedule.lastClosedAt(now);
-        return !schedule.manual()
-                && now < schedule.closeMillis(closed) + schedule.searchMillis()
-                && Progress.of(parts.liveness(), parts.self().id()).tick() == closed;
     }
 
     /** If the server has said that it is stopping, requests that are under way get a moment to be answered. */

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,6 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final int max;
     private final boolean tls;
     private final IdleConnections idle;
-    private final BooleanSupplier yields;
     private final Map<EventExecutor, HandshakeTurns> turns = new ConcurrentHashMap<>();
     private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger closing = new AtomicInteger();
@@ -53,10 +51,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final Arrivals<Channel> arrivals = new Arrivals<>();
     private int mayAdmit;
 
-    /** @param yields whether handshakes should leave the cores to other work just now. It is asked on the event loops. */
-    public ConnectionLimit(int max, int eventLoops, boolean tls, IdleConnections idle, BooleanSupplier yields) {
+    public ConnectionLimit(int max, int eventLoops, boolean tls, IdleConnections idle) {
         this.tls = tls;
-        this.yields = yields;
         this.max = max;
         this.idle = idle;
         mayAdmit = eventLoops * (tls ? SECURE_IN_A_TURN : PLAIN_IN_A_TURN);
@@ -142,7 +138,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
 
     private HandshakeTurns turnsOf(EventExecutor loop) {
-        return turns.computeIfAbsent(loop, _ -> new HandshakeTurns(loop, System::nanoTime, yields));
+        return turns.computeIfAbsent(loop, _ -> new HandshakeTurns(loop, System::nanoTime));
     }
 
     /** A task that a loop schedules for itself waits for the loop's next look at its sockets. */

@@ -10,7 +10,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,25 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class HandshakeTurns {
     static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** While a tick's results need the cores, handshakes get one part in so many of the time. */
-    static final int YIELDING_SHARE = 8;
-
     /** No handshake needs more before it has had an answer. */
     private static final int MOST_HELD_BYTES = 16 << 10;
 
     private final EventExecutor loop;
     private final LongSupplier nanos;
-    private final BooleanSupplier yields;
     private final Arrivals<Held> greetings = new Arrivals<>();
     private final Queue<Held> begun = new ArrayDeque<>();
     private boolean due;
-    private long restedAtNanos;
 
-    HandshakeTurns(EventExecutor loop, LongSupplier nanos, BooleanSupplier yields) {
+    HandshakeTurns(EventExecutor loop, LongSupplier nanos) {
         this.loop = loop;
         this.nanos = nanos;
-        this.yields = yields;
-        restedAtNanos = nanos.getAsLong() - YIELDING_SHARE * TURN_NANOS;
     }
 
     private void add(Held held, ChannelHandlerContext connection) {
@@ -57,18 +49,13 @@ final class HandshakeTurns {
     /** Unlike a plain task, a scheduled one waits for the loop's next look at its sockets. */
     private void planTurn() {
         due = true;
-        var _ = loop.schedule(this::turn, Math.max(0, restedAtNanos - nanos.getAsLong()), TimeUnit.NANOSECONDS);
+        var _ = loop.schedule(this::turn, 0, TimeUnit.NANOSECONDS);
     }
 
     private void turn() {
         long start = nanos.getAsLong();
         while (isAnyWaiting() && nanos.getAsLong() - start < TURN_NANOS) {
             (begun.isEmpty() ? greetings.take() : begun.remove()).pass();
-        }
-        if (yields.getAsBoolean()) {
-            // A turn that was kept from its core must not make the rest long too.
-            long used = Math.min(nanos.getAsLong() - start, 2 * TURN_NANOS);
-            restedAtNanos = Math.max(restedAtNanos, start - YIELDING_SHARE * TURN_NANOS) + YIELDING_SHARE * used;
         }
         due = false;
         if (isAnyWaiting()) {

@@ -83,7 +83,7 @@ class CrowdTest {
                         .writeInbound(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
             }
         };
-        new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle, () -> false), quickEventLoop)
+        new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle), quickEventLoop)
                 .writeInbound(new EmbeddedChannel(new OneAtATime(RequestMemory.ofThisProcess(), idle)));
 
         nanos.set(Duration.ofMinutes(1).toNanos());

@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.http.connections;
 
 import static io.tailwatch.gateway.http.connections.HandshakeTurns.TURN_NANOS;
-import static io.tailwatch.gateway.http.connections.HandshakeTurns.YIELDING_SHARE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -19,18 +18,15 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** On a clock that only handshakes and rests move. */
+/** On a clock that only handshakes move. */
 class HandshakeTurnsTest {
     private static final int IN_A_TURN = 4;
     private static final long HANDSHAKE_NANOS = TURN_NANOS / IN_A_TURN;
 
-    private record Turn(Runnable task, long afterNanos) {}
-
-    private final Queue<Turn> planned = new ArrayDeque<>();
+    private final Queue<Runnable> planned = new ArrayDeque<>();
     private final List<Integer> greeted = new ArrayList<>();
     private long nanos;
-    private boolean yields;
-    private final HandshakeTurns turns = new HandshakeTurns(loop(), () -> nanos, () -> yields);
+    private final HandshakeTurns turns = new HandshakeTurns(loop(), () -> nanos);
 
     @Test
     void aCrowdThatGreetsAtOnceLeavesTheLoopToItsSocketsAfterEachTurn() {
@@ -46,28 +42,6 @@ class HandshakeTurnsTest {
 
         takeAllTurns();
         assertThat(greeted).hasSize(101);
-        assertThat(nanos).as("with no rest").isEqualTo(101 * HANDSHAKE_NANOS);
-    }
-
-    @Test
-    void duringASearchACrowdGetsOnlyItsShare() {
-        yields = true;
-        IntStream.range(0, 1000).forEach(this::greet);
-
-        takeAllTurns();
-
-        assertThat(nanos / (1000.0 * HANDSHAKE_NANOS)).isBetween(YIELDING_SHARE - 0.1, (double) YIELDING_SHARE);
-    }
-
-    @Test
-    void butAFewConnectionsDoNotWait() {
-        yields = true;
-        for (int client = 0; client < IN_A_TURN; client++) {
-            greet(client);
-            takeAllTurns();
-        }
-
-        assertThat(nanos).isEqualTo(TURN_NANOS);
     }
 
     @Test
@@ -99,9 +73,7 @@ class HandshakeTurnsTest {
     }
 
     private void takeTurn() {
-        Turn turn = planned.remove();
-        nanos += turn.afterNanos;
-        turn.task.run();
+        planned.remove().run();
     }
 
     private void takeAllTurns() {
@@ -114,7 +86,7 @@ class HandshakeTurnsTest {
     private EventExecutor loop() {
         return (EventExecutor) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {EventExecutor.class}, (_, _, arguments) -> {
-                    planned.add(new Turn((Runnable) arguments[0], (long) arguments[1]));
+                    planned.add((Runnable) arguments[0]);
                     return null;
                 });
     }
