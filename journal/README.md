@@ -49,6 +49,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
 | [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. Its patch lost. | No: see [a-cheaper-spot](a-cheaper-spot.md) |
 | [where-matching-goes](where-matching-goes.md) | Can a quarter come off matching by day? | Not shown. Probes are 9% of it and the profile is flat. Five options are priced, and none is built. | Yes |
+| [a-quarter-off-matching](a-quarter-off-matching.md) | Can a third come off matching by day? | About a quarter did: unwrapped sketches for far riders, adopting clusters, and one search for all of a rider's queries. Paths cannot sleep, and even flicker stands in the way. | |
 | [a-cheaper-spot](a-cheaper-spot.md) | What makes work uneven, and a hot spot late? | The spot's own surges, not the balancer. One table of distances for all ticks and riders cuts its worst tick sixfold on five regions. Forty still miss. | |
 
 ## Regions and the tick
@@ -97,8 +98,11 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-way-in](the-way-in.md) | Can all but matching be halved? | No. A larger young generation and huge pages gain; batched reads and earlier compiling lost. | Yes |
 | [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
 | [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
+| [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | Yes |
+| [kafka-as-a-peer](kafka-as-a-peer.md) | What does the same position cost Kafka? | About the same, with a record for each | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
-| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free; in Kafka, that of the record's timestamp | |
+| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes; in Kafka, that of the record's timestamp | |
+| [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | Not yet. Names in results stand in the way, and at 10 fixes a request the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 
@@ -115,7 +119,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
 | [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | In part: see [results-in-parts](results-in-parts.md) |
 | [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
-| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Yes |
+| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Partly: see [a-lost-servers-streams](a-lost-servers-streams.md) |
 | [browsers](browsers.md) | How does a plain `EventSource` outlast a fault? | It gets a stream that ends, never an error | Yes |
 | [clients-that-stall](clients-that-stall.md) | What may a client that never reads cost? | Only its share of memory, until another needs it | Yes |
 | [client](client.md) | When should the client leave a server? | When it has answered nothing for 200 ms | Yes |
@@ -130,7 +134,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
 | [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 | [two-losses](two-losses.md) | Why did two lost servers cost over a tick? | The detector, a resume, elections and the client each still assumed one | Yes |
-| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms, and yield to a tick's search | Yes |
+| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms. Cold code is the larger cost. | Partly |
 | [five-replicas](five-replicas.md) | How can two lost servers cost no generation and no result? | Five replicas and three copies of each result, if `init` is told to | Yes |
 
 ## Faults, starts and memory
@@ -171,6 +175,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
 | [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |
 | [fixed-cost](fixed-cost.md) | What does a server cost with no load, and at its start? | A tenth of a core, and 18 core-seconds. A quarter fewer wake-ups saved almost nothing. Capped scouts and frames in pieces did pay. | |
+| [an-idle-hour](an-idle-hour.md) | Why is an idle server still dear? | Half is its youth. Fewer heartbeats would save 7%, and other compiler flags only move the cost. | Yes |
 
 ## Running a cluster
 

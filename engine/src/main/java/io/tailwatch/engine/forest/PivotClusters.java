@@ -11,6 +11,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The paths that stay near one point, in pivot clusters that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
@@ -22,11 +23,16 @@ final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
     private static final int SQUARE_BITS = 11;
 
-    /** A pivot cluster has a spare entry, and one more for so many members. */
+    // A pivot cluster of at least so many members has a spare entry, and one more for so many others. A spare for each
+    // lone path would double the memory of a sparse fleet.
+    private static final int FEWEST_WITH_SPARE = 4;
     private static final int MEMBERS_PER_SPARE = 16;
 
     private static final int SLOTS_PER_TASK = 8192;
     private static final int PIVOT_CLUSTERS_PER_TASK = 256;
+
+    /** The same when whole windows are measured. Downtown, each has hundreds of members. */
+    private static final int WINDOWED_PER_TASK = 16;
 
     /** By entry: its centre, how far that is from its parent's, and the most slack and reach of any path under it. */
     record Level(long[] centres, long[] toParents, int[] slacks, long[] reaches) {
@@ -46,6 +52,7 @@ final class PivotClusters {
     private Level[] levels = {};
     private int[] firstMembers = {0};
 
+    /** Those that have spare entries. */
     private final Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
 
     /** The middle of the ticks for which the build is to serve. */
@@ -102,13 +109,19 @@ final class PivotClusters {
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
         bySquare.clear();
-        members.reserve(slots.length + slots.length / MEMBERS_PER_SPARE + count, (int) (lastTick - paths.tick()));
+        members.reserve(
+                IntStream.range(0, count)
+                        .map(square -> roomFor(starts[square + 1] - starts[square]))
+                        .sum(),
+                (int) (lastTick - paths.tick()));
         for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
             int square = tree.item(pivotCluster);
             levels[0].centres[pivotCluster] = centres[square];
-            bySquare.put(squares[starts[square]], pivotCluster);
             int size = starts[square + 1] - starts[square];
-            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + size + size / MEMBERS_PER_SPARE + 1;
+            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + roomFor(size);
+            if (size >= FEWEST_WITH_SPARE) {
+                bySquare.put(squares[starts[square]], pivotCluster);
+            }
             members.enter(
                     firstMembers[pivotCluster],
                     firstMembers[pivotCluster + 1],
@@ -120,6 +133,10 @@ final class PivotClusters {
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
         }
+    }
+
+    private static int roomFor(int members) {
+        return members + (members + MEMBERS_PER_SPARE - FEWEST_WITH_SPARE) / MEMBERS_PER_SPARE;
     }
 
     /** Of these points, one that is near their mean place and near a junction, through which the others reach it. */
@@ -201,7 +218,7 @@ final class PivotClusters {
                 PIVOT_CLUSTERS_PER_TASK,
                 (from, to) -> meters.lend(
                         meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
-        measure(0, new IntArrayList(), workers, (_, _, _, _) -> {});
+        measure(0, PIVOT_CLUSTERS_PER_TASK, new IntArrayList(), workers, (_, _, _, _) -> {});
         return IntArrayList.toList(entries.intStream()
                 .filter(each -> members.of(each) != Slacks.GONE)
                 .map(members::slot));
@@ -243,21 +260,26 @@ final class PivotClusters {
             measured++;
         }
         int middle = middle();
-        measure(from, strays, workers, (meter, first, end, own) -> meter.measureWindows(first, end, middle, own));
+        measure(
+                from,
+                WINDOWED_PER_TASK,
+                strays,
+                workers,
+                (meter, first, end, own) -> meter.measureWindows(first, end, middle, own));
     }
 
     /** Takes in the measured pivot clusters' newest points, once for each tick, and lists the paths that have strayed. */
     void advance(IntArrayList strays, Workers workers) {
-        measure(0, strays, workers, Slacks.Meter::measureNewest);
+        measure(0, PIVOT_CLUSTERS_PER_TASK, strays, workers, Slacks.Meter::measureNewest);
     }
 
     private interface Measurement {
         void take(Slacks.Meter meter, int firstMember, int end, IntArrayList strays);
     }
 
-    private void measure(int first, IntArrayList strays, Workers workers, Measurement measurement) {
+    private void measure(int first, int perTask, IntArrayList strays, Workers workers, Measurement measurement) {
         Level pivotClusters = levels[0];
-        workers.inBatches(measured - first, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
+        workers.inBatches(measured - first, perTask, (from, to) -> {
             IntArrayList own = new IntArrayList();
             meters.lend(meter -> measurement.take(meter, firstMembers[first + from], firstMembers[first + to], own));
             synchronized (strays) {

@@ -139,7 +139,9 @@ public final class PositionRoutes {
         return switch (format) {
             case BINARY -> CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick));
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
-            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick, this::runningTick);
+            case JSON ->
+                PositionsJson.read(body, graph, parts.config().schedule(), onTick)
+                        .place(snapper, this::runningTick);
         };
     }
 
@@ -278,7 +280,9 @@ public final class PositionRoutes {
         double all = Math.max(1, outcomes.length);
         pass.settle(counts[Outcome.ACCEPTED.code()] / all, (wasted + counts[Outcome.INVALID.code()]) / all);
         for (int code = 0; code < counts.length; code++) {
-            byOutcome[code].increment(counts[code]);
+            if (counts[code] > 0) {
+                byOutcome[code].increment(counts[code]);
+            }
         }
         fixMeters.count(positions.times(), outcomes);
         if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
