@@ -57,7 +57,7 @@ The default counts what the running tick counts. `carry.late.ms` was refused, an
 
 ## What the list gains
 
-Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 others, after five minutes. One run each, good to about ±3 points, before the client left ticks free.
+Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 others, after five minutes. One run each, good to about ±3 points.
 
 | Positions | Count | Same tick, top 10 | Trail, top 10 | Listed longest | Follower stayed | A stranger stayed |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -66,7 +66,9 @@ Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 
 | `NO_TICK` | 96.7% | 71.5% | 83.4% | 89.6% | 75.9% | 14.8% |
 | `LATEST_FIXES` | 100.0% | 71.3% | 83.3% | 89.1% | 76.8% | 14.6% |
 | `NO_TICK overlap` | 82.9% | 72.3% | 84.5% | 89.4% | 75.8% | 15.0% |
-| `LATEST_FIXES overlap` | 83.2% | 72.1% | 84.5% | 89.1% | 76.1% | 14.9% |
+| `LATEST_FIXES overlap`, before it left ticks free | 83.2% | 72.1% | 84.5% | 89.1% | 76.1% | 14.9% |
+| `LATEST_FIXES overlap` | 96.5% | 71.3% | 84.5% | 89.6% | 76.6% | 15.1% |
+| `HELD overlap`, as with `tailwatch.hold.ms=4000` | 99.2% | 71.6% | 83.5% | 89.6% | 76.6% | 15.4% |
 
 ```sh
 "$(./tailwatch --java-home)/bin/java" --add-modules=jdk.incubator.vector -Xmx3g -cp 'benchmarks/target/classes:cli/target/lib/*' \
@@ -75,7 +77,7 @@ Nanjing's roads, 20,000 vehicles on `short-routes`, 800 followed riders and 800 
 
 The graph is OpenStreetMap's, from the GitHub repository `yzengal/RoadNetwork-China-City`. With true positions, strangers stay as often as in the trial's separate simulation (22% to 25%), where the older traffic gave 2% to 5%.
 
-The wrong guess was that the client's better ticks would show in the list. They do not. What phones still cost against true positions must be their errors and gaps, which were not run apart. The default measure gains nothing from `max_age_ms`.
+The wrong guess was that the client's better ticks would show in the list. They do not, and nor do the overtaken fixes: those make the saved paths more complete, for 0.7 s of age. What phones still cost against true positions must be their errors and gaps, which were not run apart. The default measure gains nothing from `max_age_ms`.
 
 ## The map's alarm
 
