@@ -49,6 +49,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
 | [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. Its patch lost. | No: see [a-cheaper-spot](a-cheaper-spot.md) |
 | [where-matching-goes](where-matching-goes.md) | Can a quarter come off matching by day? | Not shown. Probes are 9% of it and the profile is flat. Five options are priced, and none is built. | Yes |
+| [a-quarter-off-matching](a-quarter-off-matching.md) | Can a third come off matching by day? | About a quarter did: unwrapped sketches for far riders, adopting clusters, and one search for all of a rider's queries. Paths cannot sleep, and even flicker stands in the way. | |
 | [a-cheaper-spot](a-cheaper-spot.md) | What makes work uneven, and a hot spot late? | The spot's own surges, not the balancer. One table of distances for all ticks and riders cuts its worst tick sixfold on five regions. Forty still miss. | |
 
 ## Regions and the tick
@@ -75,6 +76,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 | [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
+| [covered-teams](covered-teams.md) | Why did a fault in one team cost the other results? | A covered team waits for its server, and duplicates go last | |
 | [teams](teams.md) | Can spare servers make a stall cost nothing? | Teams that form and merge by time and memory: 0.11 ticks lost to pauses, against 1.95 | |
 
 ## Saving positions
@@ -117,7 +119,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
 | [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | In part: see [results-in-parts](results-in-parts.md) |
 | [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
-| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Yes |
+| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Partly: see [a-lost-servers-streams](a-lost-servers-streams.md) |
 | [browsers](browsers.md) | How does a plain `EventSource` outlast a fault? | It gets a stream that ends, never an error | Yes |
 | [clients-that-stall](clients-that-stall.md) | What may a client that never reads cost? | Only its share of memory, until another needs it | Yes |
 | [client](client.md) | When should the client leave a server? | When it has answered nothing for 200 ms | Yes |
@@ -132,7 +134,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
 | [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 | [two-losses](two-losses.md) | Why did two lost servers cost over a tick? | The detector, a resume, elections and the client each still assumed one | Yes |
-| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms, and yield to a tick's search | Yes |
+| [a-lost-servers-streams](a-lost-servers-streams.md) | How do 50,000 streams resume without making a position late? | Handshakes take turns of 2 ms. Cold code is the larger cost. | Partly |
 | [five-replicas](five-replicas.md) | How can two lost servers cost no generation and no result? | Five replicas and three copies of each result, if `init` is told to | Yes |
 
 ## Faults, starts and memory
