@@ -1,6 +1,7 @@
 # One cluster over three sites
 
 Three sites worked at 10 ms apart, nearly at 30, and not at 70. A tick waited for seven to ten round trips in a row, and its deadline was fixed.
+**Small loads gained. The whole city did not hold, and at 30 ms it did worse than before:** see [the runs](runs/three-sites.md).
 `benchmarks/wan.cpp` delays and loses real packets, so TCP meets what it would between cities. R is the round trip.
 
 ## What a message costs
@@ -66,6 +67,8 @@ When all are slow, none is asked. A follower that lacks the epoch's keys decline
 it says that it has synced the entry, and the follower then syncs it in that term. Those are the facts on which the leader itself would commit. Ratis has no hook for the leader's sync.
 
 ## What stands in the way
+
+**At the city's size, something that [the runs](runs/three-sites.md) did not find.** The changes were chosen at small loads, where bytes cost nothing.
 
 **One BBR connection that is never idle.** Every ten seconds it sends four packets a round trip for 200 ms, and it then drains its backlog only slowly. With 200 kB every 100 ms and 0.1% lost, a message's delay was, in ms:
 

@@ -1,0 +1,49 @@
+# Three sites
+
+The design is in [three-sites](../three-sites.md). Links had 0.1% loss each way, jitter of a fifth, and BBR. Traffic was everyday, with mobile delay. Every row is one run. *Before* is d54a8ef5. No checked answer was wrong.
+
+## The city on six servers of 4 cores
+
+`benchmarks/scorecard sites-30` and `sites-70`, at 30b0384f, on 32 quiet cores. After 55 ticks of warm-up and 62 without a fault, a site lost power for 14 s. **Every goal was missed, and at 30 ms the new build was worse.**
+
+| Round trip, ms | Build | Deadline, ms | On time, first 58 ticks | Saved, those | p50, those, ms | On time, with the lost site | Seal, copy, write: mean ms of the whole run |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 30 | Before | 1,000 | 71.9% | 99.90% | 918 | 62.1% | 307, 55, 86 |
+| 30 | After | 1,000 | 9.4% | 98.49% | 1,622 | 9.8% | 335, 293, 633 |
+| 30 | After | 1,000 | 27.7% | 95.65% | 1,155 | 24.0% | 349, 206, 308 |
+| 70 | Before | 1,000 | 7.5% | 99.78% | 1,253 | 5.9% | 209, 77, 286 |
+| 70 | After | 1,500 | 67.0% | 99.85% | 1,004 | 56.6% | 234, 240, 310 |
+| 70 | After | 1,500 | 98.8% | 99.998% | 844 | 87.1% | 235, 132, 104 |
+
+The two runs of *before* were ended by a time limit as `bench` finished. The new build has other changes too. In all four of its runs three teams formed, and at 30 ms they merged again within 35 s.
+With a site lost, every run refused positions, up to 6.4% of the whole run's, and acknowledgements took 5 s or more.
+
+The cause is not known. A seal of ten round trips in both builds says that the links were full. The candidates, none of them tested:
+
+- The relay has one core, and its load was not recorded. Separate machines would settle that.
+- Three teams each send every result to two sites, six times the bytes of one team before. A copy that is overdue is sent up to twice more.
+- A timeout of 20 ms may fire for packets that are only queued.
+- Followers called a leader stalled 16 to 97 times a run. An election moves a shard's traffic to connections whose rate BBR has yet to learn.
+
+## Each change, at a small load
+
+Three servers of one core, 70 ms apart, with 150,000 vehicles and the usual deadline, for 40 ticks beside other work. Each row adds to the one above. Times are the critical path's means, in ms.
+
+| Build | All | Seal | Serve and load | Search | Probe and merge | Copy | Write | On time | Saved |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before | 893 | 185 | 185 | 83 | 198 | 100 | 131 | 89.2% | 100% |
+| Pipelined appends, the shorter timeout, waits by distance | 776 | 129 | 167 | 66 | 191 | 108 | 114 | 93.5% | 99.987% |
+| Reads from the near replica | 743 | 136 | 67 | 79 | 210 | 116 | 135 | 100% | 99.988% |
+| Results sent to both sites, and the watermark at the close | 639 | 151 | 76 | 104 | 205 | 87 | 16 | 99.3% | 99.964% |
+
+A quicker seal no longer hid that a gateway's last positions were still on their way. The last row was before a seal awaited gateways that had promised no watermark.
+
+## A quarter of the city on six servers of one core
+
+That last build, for 64 ticks with a site lost in the last 14, on a machine with a load average of 60.
+
+| Round trip, ms | Build | On time | Critical path, ms | The lost site, in ticks |
+| ---: | --- | ---: | ---: | ---: |
+| 30 | Before | 87.3% | 899 | 5.6 |
+| 30 | After | 97.4% | 706 | 1.3 |
+| 70 | After, with a deadline of 1,500 ms | 97.0% | 1,007 | 1.9 |
