@@ -133,4 +133,100 @@ Matching is 9% of the cores here, and the log, the network and the kernel are 37
 
 ## After the changes
 
-Two more questions need separate machines: what those changes gain there, and the largest load that 5, 10 and 20 servers hold.
+Two more questions need separate machines: what the changes gain there, and the largest load that 5, 10 and 20 servers hold. These are new machines of the same kind. Their speed changes by the minute, so no row shows one change's own gain.
+
+### The day on ten
+
+The same ten machines in turn, with seed 9101 but for the last row. Only that one was compared with the oracle, and its 8 samples were equal.
+
+| Build | Has | On time | Saved | Cores: matching, all | p50, ms |
+| --- | --- | ---: | ---: | --- | ---: |
+| f7506704 | [Cheaper matching](../a-quarter-off-matching.md), [direct writes](../direct-writes.md), [events in pieces](../events-in-pieces.md) | 99.88% | 99.988% | 9.5, 16.6 | 550 |
+| 16a7ad5a | | 99.68% | 99.980% | 11.2, 19.0 | 670 |
+| c7aa8fc6 | The first row's, with 20 shards in place of 10 | 99.88% | 99.992% | 8.4, 16.0 | 580 |
+| 9a48db1c | Builds of the forest in slices, and 10 shards | **99.991%** | 99.987% | 8.3, 14.9 | 500 |
+| 9a48db1c | The same, with seed 9108 and five drains | 99.980% | 99.997% | 8.8, 16.3 | 615 |
+
+The first row's table showed a new tail. Regions of a million paths began a tick up to 920 ms late, behind a piece of the pause that nothing could break off. With 8M vehicles it was 1,570 ms, and it also met the heirs of a drained server.
+The fourth row's tables:
+
+| Step ended, ms after the close | Half | 90% | Last | Slowest ticks: half | 90% | Last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Seal | 19 | 25 | 27 | 20 | 25 | 32 |
+| Load | 74 | 90 | 95 | 88 | 104 | 130 |
+| Search | 368 | 442 | 478 | 386 | 522 | 682 |
+| Merge | 462 | 484 | 489 | 698 | 706 | 740 |
+| Copy | 468 | 488 | 494 | 700 | 712 | 750 |
+| Write | 499 | 506 | 508 | 756 | 763 | 763 |
+
+| A server's phase | ms | Matching | Collector | Compiler | Sending | Log and rest | Outside | Stolen | Disk | Idle | MB sent | MB written |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Close to load (waits for shards) | 82 | 19% | 1% | 2% | 6% | 18% | 16% | 2% | 0% | 35% | 4.4 | 0.9 |
+| Own search | 289 | 48% | 1% | 2% | 8% | 8% | 16% | 2% | 0% | 16% | 12.6 | 9.4 |
+| Probes (waits for other regions) | 93 | 11% | 0% | 2% | 6% | 9% | 12% | 1% | 0% | 58% | 2.1 | 1.6 |
+| Delivery (waits for the last region) | 46 | 13% | 0% | 2% | 5% | 11% | 11% | 1% | 0% | 57% | 1.1 | 1.0 |
+| Pause (waits for the next close) | 490 | 9% | 0% | 1% | 4% | 9% | 8% | 1% | 0% | 67% | 7.7 | 14.3 |
+| The whole tick | 1000 | 21% | 0% | 2% | 5% | 10% | 12% | 1% | 0% | 48% | 27.9 | 27.2 |
+
+| The last search, ms behind the mean | All ticks | Slowest ticks |
+| --- | ---: | ---: |
+| Loaded later | 7 | 4 |
+| More work | 34 | 63 |
+| A slower machine | 4 | 1 |
+| Its host took its cores | 11 | 85 |
+| The collector | 5 | 18 |
+| Other threads took its cores | 44 | 90 |
+| Cores stood idle | 10 | 10 |
+
+The tick takes 508 ms, where the limit is about 90. Its two late searches were both on a server whose host took 700 to 960 core-ms. Its refused positions were all one sender's, three quarters of them in one tick, while that sender's results were held up too.
+
+### The peak on ten
+
+| Build | Seed | Drains | On time | Saved | µs a result | The step of writing, mean ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Before events came in pieces, on the first machines | 9102 | 6 | 85.6% | 99.98% | 17.3 | 171 |
+| 09a1f65c | 9102 | 2 | 99.989% | 100% | 13.9 | 30 |
+| 9a48db1c | 9111 | 7 | 99.41% | 99.997% | 16.1 | 37 |
+
+### The largest load
+
+The day's traffic, with a query for every 40 vehicles. The map has 3M intersections, but 1.5M for the 6M. Rows are of 120 ticks after 70, and those with an asterisk are from before the sliced builds.
+
+| Servers | Vehicles | On time | Matching, µs a vehicle | All cores |
+| ---: | ---: | --- | ---: | ---: |
+| 5 | 3M | 98.8%*, 100% | 1.3 | 7.4 |
+| 5 | 4M | 99.31%*, 99.978% | 1.3 | 9.2 |
+| 10 | 6M | 99.991%, 99.980% | 1.4 | 14.9 |
+| 10 | 8M | 97.6%* | 1.6 | 21.7 |
+| 20 | 10M | 98.0% | 2.2 | 39.6 |
+
+**Five held 4M at 99.9%, and ten 6M.** Ten were not tried between that and 8M, nor twenty under 10M. A vehicle's matching grows with the density of the same cities and with the number of regions, and these runs do not separate the two.
+
+### Ten cities on twenty
+
+| Build | Shards | On time | Saved | Cores | Times that a server gave up work |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| f7506704 | 20 | 97.6% | 99.94% | 27.2 | 15 |
+| c7aa8fc6 | 40 | 98.6% | 99.92% | 30.5 | 12 |
+
+Eight of the hosts took over 15% of a server's time for a while. A drained server's shard doubled its successor's work, so that one was late too and gave up both, twice in the first run. A leader is now judged by how many shards it leads. More shards were no cure.
+We first read 99.99% for forty shards, from a run in which two of the four senders had not started. That is five cities on twenty servers.
+
+### Forty servers
+
+| Load | Servers | Teams | On time | Cores: matching, all | Busiest over the mean |
+| --- | --- | ---: | ---: | --- | ---: |
+| The hot spot, seed 9103 | 40 × 2 | 3, by themselves | 99.978% | 11.8, 26.0 | 1.69 |
+| The city, seed 9110 | 40 × 2 | 1, by `-Dtailwatch.teams=1` | 100% | 5.2, 17.7 | 1.43 |
+| The same | 5 × 4 | 1 | 100% | 2.4, 4.9 | 1.25 |
+
+All three are of 9a48db1c, and saved every timely position. The last one's 16 samples equalled the oracle. So forty take 3.6 times the CPU of five, where the goal is twice.
+
+## What stands in the way
+
+| Limit | The measurement |
+| --- | --- |
+| Matching gets half of the cores while it searches | The kernel, the tunnel, the network's threads and the log take a third, and a tenth are idle. At the peak a server sends 50 MB and writes 37 MB a tick, most of it during the search. |
+| Matching is still about 2.5 times its cache misses, if those are as before | [Each design that is left](../a-quarter-off-matching.md) gains 2% or less |
+| A host's speed swings within a few ticks | No map follows it, a drain moves half a million paths, and the day leaves ten servers no room for a second team |
+| Forty small servers pay for packets | Outside matching they take 12.5 cores against 2.6, for 3 MB a server and tick |
