@@ -170,7 +170,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [a-heap-full-of-both](a-heap-full-of-both.md) | Does a heap that is full of both queries and positions run out? | Not in runs with small heaps | Yes |
 | [changing-replicas](changing-replicas.md) | How does a running cluster change its replicas, and should five be the default? | One entry, which travels with the members. No: five cost 18% of the room. | |
 | [quick-elections](quick-elections.md) | How is a stalled leader replaced in time for its tick? | Followers that lack an overdue entry give it 80 ms; the new leader calls on the gateways to repeat | |
-| [three-sites](three-sites.md) | How does one cluster span sites 30 to 70 ms apart? | Each site reads its own replicas and copies, appends are pipelined, and the deadline is a setting | At small loads. The whole city fails. |
+| [three-sites](three-sites.md) | How does one cluster span sites 30 to 70 ms apart? | Each site reads its own replicas and copies, appends are pipelined, and the deadline is a setting | Yes on separate machines. On one machine's simulated links the whole city fails. |
 | [the-peak](the-peak.md) | What does a query cost, and how do a million fit five servers? | A region gets one room, and bounds its guests' watches and probes itself. So a query is charged only where it is served. | |
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
 | [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |

@@ -1,7 +1,7 @@
 # One cluster over three sites
 
 Three sites worked at 10 ms apart, nearly at 30, and not at 70. A tick waited for seven to ten round trips in a row, and its deadline was fixed.
-**Small loads gained. The whole city did not hold, and at 30 ms it did worse than before:** see [the runs](runs/three-sites.md).
+**The city now holds on separate machines. On the rig it did not, and at 30 ms it did worse than before:** see [the runs](runs/three-sites.md).
 `benchmarks/wan.cpp` delays and loses real packets, so TCP meets what it would between cities. R is the round trip.
 
 ## What a message costs

@@ -26,4 +26,4 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [the-day-on-ten](the-day-on-ten.md) | Do teams and quick elections pay on ten shared machines? | Not on these slow hosts: the day was too much for either build and worse on the new, and three small teams bought nothing |
 | [where-the-time-goes](where-the-time-goes.md) | Where does a tick's time go on separate machines, and why are the last ones last? | Half of it in waiting for the slowest region: a growing heap, hosts whose speed swings, and at the peak one burst of events |
 | [check-of-teams-and-resharding](check-of-teams-and-resharding.md) | Do the promises hold under faults while teams form, the log is resharded and replicas change? | No loss or wrong answer was found on real servers |
-| [three-sites](three-sites.md) | Does the city run over three sites? | No. Small loads are a quarter quicker, but the city at 30 ms is worse than before. |
+| [three-sites](three-sites.md) | Does the city run over three sites? | On separate machines, at 30 and 70 ms. On one machine's simulated links it does not, and is worse than before at 30. |

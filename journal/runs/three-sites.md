@@ -2,7 +2,28 @@
 
 The design is in [three-sites](../three-sites.md). Links had 0.1% loss each way, jitter of a fifth, and BBR. Traffic was everyday, with mobile delay. Every row is one run. *Before* is d54a8ef5. No checked answer was wrong.
 
-## The city on six servers of 4 cores
+## The city on six separate machines of 4 cores
+
+The runs on one machine, below, left a question that it could not answer: was the new build worse at 30 ms, or was the relay full?
+
+Four clusters ran side by side, each with two servers at a site and a sender that was near to all. Their links had 0.1% loss each way, jitter of a tenth, BBR and packets of 9,000 bytes. So they lost a sixth as many packets for each byte as the relay's.
+After 65 ticks of warm-up and 68 to 81 without a fault, one site was cut off for the last 9 to 22. The new build is 9a48db1c, and the seed 9112. Order and gaps were checked, but no answer against the oracle.
+
+| Round trip, ms | Build | Deadline, ms | Teams | On time | Saved | p50, ms | The lost site, in ticks |
+| ---: | --- | ---: | --- | ---: | ---: | ---: | ---: |
+| 30 | Before | 1,000 | Two, then one | 99.66% | 100% | 688 | 4.1 |
+| 30 | After | 1,000 | Two, then one | 100% | 99.997% | 549 | 3.0 |
+| 30 | After | 1,000 | Two, then one | 100% | 99.990% | 516 | 0.06 |
+| 30 | After | 1,000 | Held to one | 99.989% | 99.94% | 483 | 0.33 |
+| 70 | Before | 1,000 | Two, then one | 75.4% | 99.98% | 963 | 20.6 of 21 |
+| 70 | After | 1,500 | Three, then two | 100% | 99.998% | 754 | 0.04 |
+| 70 | After | 1,500 | Two | 99.96% | 99.95% | 729 | 0.02 |
+| 70 | After | 1,500 | Held to one | 99.96% | 99.998% | 725 | 0.36 |
+
+**Here the new build is the better one, and holds the city.** It misses the goal for a lost site at 30 ms in two runs of three, and for saved positions in two of six. The 3.0 ticks were not traced.
+These runs do not say whether the relay or its smaller packets made the difference.
+
+## The city on one machine, with six servers of 4 cores
 
 `benchmarks/scorecard sites-30` and `sites-70`, at 30b0384f, on 32 quiet cores. After 55 ticks of warm-up and 62 without a fault, a site lost power for 14 s. **Every goal was missed, and at 30 ms the new build was worse.**
 
