@@ -32,7 +32,7 @@ Each row is one run, of about 700 vehicles and a window of 8 unless it says othe
 
 - In the two large runs every tick's export equalled the accepted positions, and every event had its queries once. The brute force had time for only 70 queries in six ticks of the first, and for nothing of the second.
 - The 100,000 kept the cores 38% to 89% busy after the start, and 0.8% of their results were stale from the first fault on.
-- **The hot spot's run was starved,** at 70% to 100%. From its first fault on 38% of its results were stale, and about half of each tick's still were over 30 ticks after its last server had been restarted. That was not traced, and no older build was run beside it.
+- **The hot spot's run was starved,** at 70% to 100%. From its first fault on 38% of its results were stale, and about a quarter still were when it ended, 66 ticks after the last restart. That was not traced, and no older build was run beside it.
 - After the power cuts, resumes got 545 events as `incomplete`, which is [the limit of two copies](../../docs/promises.md#3-in-order).
 - Two more runs ended without a verdict through the checker's own faults, and were repeated with new seeds.
 
