@@ -60,3 +60,6 @@ With four times, the day's ten heaps were whole from the start. The city's forty
 G1's marking thread took 110 to 410 ms in three of those ticks. It now runs at nice 10, where matching has 4. The compiler took as much in others, but was left alone: [a low priority lost](warm-up.md) wherever new code meets full cores.
 
 Both changes together, in one run each on the same machines and seed, took the incomplete results from 23,400 to 4,300 of 28.3M. They were not measured apart.
+
+A start now listens before its heap is touched. In one run on one machine the city's load came 22 s after the start, and servers stood still for about 400 ms in its fifth second. The touching went from the top down, and so came last to the old regions that pauses copy into.
+It now goes from both ends. That cause is a guess.

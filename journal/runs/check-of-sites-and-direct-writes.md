@@ -54,7 +54,7 @@ These are the scripts that showed bugs in 0.3.0, and twelve of those for 0.5.0, 
 | No longer applies | 3 | Two grow a cluster of one, which is refused; both hold with three founders. One restores copied folders, for which the cluster now waits and names `backup --data`. |
 | Fails | 1 | [A pause and then a death](../bugs/replication/pause-then-death-stops-a-majority.md) stop two servers of three |
 | No verdict | 1 | It strikes between the addition and the dropping of a replica, and saw no such drop |
-| Not run | 1 | It needs forty servers |
+| Holds on baaf30ef | 1 | It needs forty servers, and was run later by the authors |
 
 ## Changed tests
 

@@ -222,6 +222,10 @@ We first read 99.99% for forty shards, from a run in which two of the four sende
 
 All three are of 9a48db1c, and saved every timely position. The last one's 16 samples equalled the oracle. So forty take 3.6 times the CPU of five, where the goal is twice.
 
+### The city through a crash, on one machine
+
+`benchmarks/scorecard crash -- --seed 9120 --samples 16`, at baaf30ef: 100% on time and saved in 80 ticks, on 6.0 cores. The killed leader cost nothing, and all 16 samples equalled the oracle. Nine of the first 14 ticks of its warm-up were stale.
+
 ## What stands in the way
 
 | Limit | The measurement |

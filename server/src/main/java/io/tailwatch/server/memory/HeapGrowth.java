@@ -35,13 +35,14 @@ public final class HeapGrowth {
         loop.then(from, _ -> loop.every(LOOK_EVERY, growth::touchWhatIsNew));
     }
 
-    /** G1 grows upwards, and fills its young regions from the top. */
+    /** G1 grows upwards. It takes young regions from the top and old ones from the bottom, so both ends go first. */
     private void touchWhatIsNew() {
         long size = Runtime.getRuntime().totalMemory();
         if (size > touched) {
             heapStart().ifPresent(start -> {
-                for (long end = size; end > touched; end -= STEP_BYTES) {
-                    PageCache.populate(start + end - STEP_BYTES, STEP_BYTES);
+                for (long low = touched, high = size; low < high; low += STEP_BYTES, high -= STEP_BYTES) {
+                    PageCache.populate(start + high - STEP_BYTES, STEP_BYTES);
+                    PageCache.populate(start + low, STEP_BYTES);
                 }
             });
         }
