@@ -1,9 +1,9 @@
-// A wide-area network on one port of a bridge, for kernels without netem. sites.py builds and runs it.
+// A wide-area network on one port of a bridge, for kernels without netem. sites.py builds it, and runs one for each of the port's queues.
 //
 //     wan TAP_DESCRIPTOR LOSS RTT_AB RTT_BC RTT_CA
 //
 // Host n has the address 02:00:00:00:00:n+1 and is at site n mod 3. Hosts at other sites know it as 02:00:00:00:01:n+1, which
-// leads here. Jitter adds up to a fifth to a round trip, and the packets of one pair of hosts stay in order, as on one real path.
+// leads here. Jitter adds up to a fifth to a round trip, and the packets of one connection stay in order, as on one real path.
 #include <arpa/inet.h>
 #include <netinet/if_ether.h>
 #include <netinet/ip.h>
@@ -44,7 +44,7 @@ using Frame = std::string;
 constexpr int SITES = 3, FAR_BYTE = 4, HOST_BYTE = 5, FRAMES_A_TURN = 64;
 constexpr double JITTER_LASTS_MS = 5, SHORTEST_SLEEP_MS = 0.1;
 
-std::mt19937_64 dice(1);
+std::mt19937_64 dice;
 
 double draw() { return std::uniform_real_distribution<double>()(dice); }
 
@@ -92,6 +92,7 @@ std::vector<Frame> survivors(Frame frame, double loss) {
 
 int main(int, char** words) {
     pollfd tap{std::stoi(words[1]), POLLIN, 0};
+    dice.seed(tap.fd);
     double loss = std::stod(words[2]), roundTrips[SITES] = {std::stod(words[3]), std::stod(words[4]), std::stod(words[5])};
     std::map<std::pair<int, int>, Path> paths;
     std::multimap<double, Frame> underWay;

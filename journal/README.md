@@ -76,6 +76,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 | [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
+| [compiling-after-a-fault](compiling-after-a-fault.md) | Why is the covering team slow just after a fault? | Most likely the compiler. A lower priority helped only servers of one core, and is a patch | |
+| [founding-a-team](founding-a-team.md) | Why did founding a team cost results? | Pauses copied into untouched heap | |
 | [covered-teams](covered-teams.md) | Why did a fault in one team cost the other results? | A covered team waits for its server, and duplicates go last | |
 | [teams](teams.md) | Can spare servers make a stall cost nothing? | Teams that form and merge by time and memory: 0.11 ticks lost to pauses, against 1.95 | |
 
@@ -101,8 +103,9 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | Yes |
 | [kafka-as-a-peer](kafka-as-a-peer.md) | What does the same position cost Kafka? | About the same, with a record for each | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
-| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes; in Kafka, that of the record's timestamp | |
-| [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | Not yet. Names in results stand in the way, and at 10 fixes a request the kernel and TLS. | |
+| [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes | |
+| [overtaken-uploads](overtaken-uploads.md) | Can the default paths count uploads that overtake each other? | The Kafka sink does, by a hold of 4 s. A request with no tick cannot pass 83%. | |
+| [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | From 100 fixes a request it costs 1.3 to 1.8 times, and at 10 over twice. Names in results stand in the way, and at 10 the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 
@@ -163,14 +166,15 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [lease](lease.md) | How can a lost shard be replaced without an operator or a wrong result? | Leases of 30 ticks from the control log, and a new generation after them | Yes |
 | [no-choice-between-histories](no-choice-between-histories.md) | How does a cluster go on from a doubtful past? | Under a new name, or not at all: a server that meets another history stops | Yes |
 | [consensus-as-state-machines](consensus-as-state-machines.md) | How are proof and repair tested? | As state machines without threads or clocks, which the simulation runs | Yes |
-| [a-settled-heap](a-settled-heap.md) | How is the heap kept from growing under load? | The collector adds its free room at the start | Yes |
-| [backlog-on-busy-cores](backlog-on-busy-cores.md) | Why is a resumed stream held up after a restart on few cores? | Its worker rested after waiting for a core, and the first collection stops the server. | Partly |
+| [a-settled-heap](a-settled-heap.md) | How is the heap kept from growing under load? | The collector adds its free room at the start, and a thread touches it ahead of both generations | Yes |
+| [backlog-on-busy-cores](backlog-on-busy-cores.md) | Why is a resumed stream held up after a restart on few cores? | Each thread gets a tenth of a core, and a collection stops the server. A cheaper backlog showed no gain. | Partly |
 | [refusing-cheaply](refusing-cheaply.md) | How does a full shard tell riders from a flood? | A Bloom filter that follows the query table | Yes |
 | [what-a-first-load-compiles](what-a-first-load-compiles.md) | Would a wider warm-up of matching spare the first ticks? | Probably little: the search is a tenth of what one server then compiles. | No |
 | [a-heap-full-of-both](a-heap-full-of-both.md) | Does a heap that is full of both queries and positions run out? | Not in runs with small heaps | Yes |
 | [changing-replicas](changing-replicas.md) | How does a running cluster change its replicas, and should five be the default? | One entry, which travels with the members. No: five cost 18% of the room. | |
 | [quick-elections](quick-elections.md) | How is a stalled leader replaced in time for its tick? | Followers that lack an overdue entry give it 80 ms; the new leader calls on the gateways to repeat | |
-| [three-sites](three-sites.md) | How does one cluster span sites 30 to 70 ms apart? | Each site reads its own replicas and copies, appends are pipelined, and the deadline is a setting | Yes on separate machines. On one machine's simulated links the whole city fails. |
+| [three-sites](three-sites.md) | How does one cluster span sites 30 to 70 ms apart? | Each site reads its own replicas and copies, appends are pipelined, and the deadline is a setting | Yes |
+| [pacing-between-sites](pacing-between-sites.md) | Why were links between sites slow, with room to spare? | BBR forgets its rate in a lull, so a connection with no backlog gets a new one. The rig's relay was full too. | Yes |
 | [the-peak](the-peak.md) | What does a query cost, and how do a million fit five servers? | A region gets one room, and bounds its guests' watches and probes itself. So a query is charged only where it is served. | |
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
 | [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |
@@ -189,6 +193,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [backups](backups.md) | How does a cluster come back from a backup without choosing between pasts? | As a new cluster, whose servers copy in a file of queries, and whose versions leap 400 days | Yes |
 | [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
 | [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | In part. Force is gone: see [no-force](no-force.md). |
+| [one-reader](one-reader.md) | How do a standby and the archive read another cluster? | Through one reader, to which each brings its credentials and addresses | Yes |
 | [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | In part. The state topic and `carry.late.ms` are gone: see [kafka-without-state](kafka-without-state.md) and [kafka-arrears](kafka-arrears.md). |
 | [a-hole-shows](a-hole-shows.md) | How does a subscriber see that positions have stopped? | Each shard tells every region its tick's count, which rides in the parts' labels | Yes |
 | [an-order-that-founds-once](an-order-that-founds-once.md) | How can a job that restarts order a founding safely? | The order is a time in `config.json`, and only processes that were running then obey | Yes |
@@ -232,3 +237,4 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [country-traffic](country-traffic.md) | How does the simulator drive a country? | Each city that the graph holds gets a city's traffic, and the motorways their own | Yes |
 | [test-lanes](test-lanes.md) | How do an hour's tests run in minutes, with none made late by another? | A JVM for each class, queued on lanes that have their own cores and loopback | Yes |
 | [terms](terms.md) | Which words did the code coin, and what are they now? | One script gave classes, identifiers, comments and the manual the field's terms. Its tables translate older entries. | Yes |
+| [cutting-the-manual](cutting-the-manual.md) | How does the manual lose a quarter of its words and keep its facts? | Each fact is said once, and internals go to their entries | Yes |

@@ -54,7 +54,18 @@ Each row is one run, on a machine that was busy with other work. The first three
 
 So a survivor of four cores meets the goal with or without turns. The yielding saved no result, and put the last stream off by seconds, so it was taken out.
 Turns stay, since they bound a wait that had no bound. Their measured gain is weak: a request was late in one of seven runs with them, and in two of five without. Only one run had them as they are now.
-All 50,000 on five servers were not run.
+
+## All 50,000
+
+They miss the goal. Two runs at 6a2dd0f5 had five separate machines of four cores, the city's vehicles, and four more machines for the streams. One server was killed, and the streams came a second later.
+
+| Run | All open after, s | Others' results on time | Positions saved meanwhile |
+| --- | ---: | --- | ---: |
+| First | 17 | 27% for 24 ticks | 98.3% |
+| Second | 17 | 31% for 17 ticks | 99.7% |
+
+The machines were full for 15 s. A server's event loops took 1.1 cores, the compilers 0.6, and the network's tunnel and stolen time 1.3. Matching got 0.22, and waited for 2.3.
+The times include the start of the streams' own process, which took up to 3 s in a small trial.
 
 **What stands in the way** is cold code. The compilers and the interpreter are nearly half of the cost, and take a server of one core for seconds, whatever is paced.
-The training run opens no single JSON stream, and that is the next thing to try.
+The training run opens no single JSON stream. [A patch](backlog-on-busy-cores.md#a-tenth-of-a-core) adds 200. Its gain here was not measured, and it may slow a start.

@@ -61,5 +61,52 @@ G1's marking thread took 110 to 410 ms in three of those ticks. It now runs at n
 
 Both changes together, in one run each on the same machines and seed, took the incomplete results from 23,400 to 4,300 of 28.3M. They were not measured apart.
 
-A start now listens before its heap is touched. In one run on one machine the city's load came 22 s after the start, and servers stood still for about 400 ms in its fifth second. The touching went from the top down, and so came last to the old regions that pauses copy into.
-It now goes from both ends. That cause is a guess.
+## The part that was never touched
+
+That change made servers stand still for 400 to 500 ms in a load's fifth second. We first blamed the order of the touching, and were wrong.
+
+The collector's log showed it at once: a young collection of 457 ms, with 0.10 s in user mode and 1.64 s in the kernel. `HeapGrowth` touched only what was added to the JVM's first heap. That is a 64th of the machine's memory, here 2 GB, and it is where G1 puts old regions.
+The earlier start had filled it with blocks. On machines of 16 GB it is 256 MB, which is why the runs on separate machines looked well.
+
+A page that the host has yet to back costs 3.1 ms a megabyte here, huge or not. So a pause that promotes 220 MB spends 0.65 s on faults, and touching a heap of 9.6 GB takes 30 core-seconds.
+
+| Option | Verdict |
+| --- | --- |
+| Touch all before listening | Not tried. A restart would take up to 30 core-seconds longer. |
+| Touch all at full speed | No long pause. But a restarted server gives it a core just as it gets its region, and a town's server would touch 2 GB that it never uses. |
+| Touch only a sixteenth of the heap beyond each generation | One pause over 100 ms, and the city's servers held 4.9 GB after 12 ticks, not 11.4. But the young generation then grows into new pages under load, which is the loss described above. |
+| **Those margins at once. The rest at once if idle, and with a tenth of a core under load** | Built. The rest is only what the map's estimate asks for, or what the collector has added. |
+
+The city on five servers of 4 cores, from its first tick, in turn on a quiet machine. Three rows include a crash and a return. That machine's host keeps what it has backed, so only the first round met new pages, and the last three rows may have met few.
+
+| Build | Longest pause under load, ms | Its time in the kernel, s | Stale, in ticks' worth |
+| --- | --- | --- | --- |
+| 16a7ad5a | Under 203, under 41, under 52 | | 1.00, 0.93, 0.97 |
+| d54a8ef5, with a crash | 109, 58, 73 | 0.12, 0, 0 | 1.15, 0.96, 1.01 |
+| d8e8f431, with a crash | **476**, 104, 87 | **1.64**, 0.18, 0.08 | **2.82**, 0.93, 1.03 |
+| As built, with a crash | 82, 58, 81 | 0.02, 0, 0 | 1.19, 0.96, 0.94 |
+| All at full speed | 55, 55, 51 | 0 | 0.94, 0.94, 0.92 |
+| Only the margins | 58, 49, 54 | 0 | 0.87, 0.93, 0.92 |
+
+So the fix was also run on a busy machine whose host takes freed pages back: half the city on five servers of 2 cores, for 16 to 22 ticks. The third run of a row is of 54, with a crash and a return.
+
+| Build | Pauses over 100 ms | The longest under load, ms | Stale, in ticks' worth |
+| --- | --- | --- | --- |
+| 16a7ad5a | 0 | 86 | 2.71 |
+| d8e8f431 | 19, 9, 22 | 389, 288, 566 | 2.14, 2.67, 5.40 |
+| As built | 0, 0, 0 | 79, 65, 62 | 3.98, 1.98, 3.78 |
+| All at full speed | 0 | 65 | 6.07 |
+| Only the margins | 1 | 103 | 3.48 |
+
+The pause of 566 ms was the restarted server's. The pauses are gone, but the stale ticks there are not, and they vary more with the host than with the build. They follow the first load, which took 1 to 2 s.
+A further run with a profiler lost 5.2. In its first four seconds the compilers had a third of the CPU, the warm-up an eighth and the touching a fourteenth. Two cores do not finish those in the 25 s before the load.
+
+A small map's server has a quarter of those margins. With whole ones, five that restarted on four shared cores spent 5.5 core-seconds on touching, for pauses that copy 16 MB. One new server on a town's map now spent 0.5 in its first 15 s, where those had spent 1.1 each. The restart was not run again.
+
+A heap that is to have its limit now needs one full collection at the start and not two, and one that has it already needs none. Each took 160 ms on new pages.
+
+## What remains
+
+- **A whole fleet's first tick is stale,** in every build. Loading 400,000 new paths takes a region about 600 ms.
+- **A reloaded region can overflow the collector's reserve.** A server of 2 cores came back from a pause of 25 s with 1.7 GB of old regions and 2.2 GB of young, in a heap of 4.8. Large arrays took 0.4 GB, and the new paths no longer fitted.
+  Three failed collections and a full one stopped it for 0.8 s, in one log of 35. A smaller young generation helps only until the old one has grown, and a larger reserve makes a well-filled heap mark all the time. Neither was tried.

@@ -62,3 +62,31 @@ The start was not changed. It took 17 to 19 core-seconds in those runs, of which
 
 On forty separate machines a server's kernel and tunnel took 244 ms a tick, and its event loops 82, for only 4 MB. That follows packets, and [most frames](frames.md) are now probes and results.
 An idle cluster here sent 534 segments a second, of which 197 were bare acknowledgements. One connection for both directions might spare half of those, or about 4% of such a server by count. It was not built.
+
+## What is left, by method
+
+Five servers of d8e8f431 in their third minute took 123 ms a second under async-profiler. The compilers had 19 of that, and the kernel 25, of which 14 were going to sleep and waking.
+
+| Work | ms a second | Why it stays |
+| --- | ---: | --- |
+| The network's loop | 30 | Beats every 50 ms find a fault in 300. The detector's own step is 4.4. |
+| Raft: appends, applying, tending | 28 | An empty tick is still sealed, synced and applied on every replica |
+| Draining | 8 | Slower samples would find a sick server later |
+| Steering | 6 | Nearly all is the control leader's |
+| The log's loop, the tick driver and results | 11 | |
+| The ledger, twice a second | 5 | It is how an old disk gives itself away |
+| The memory account | 4 | |
+
+No method of ours has more than 3. Comparing two small records takes 15 µs, since nothing stays in a cache between wake-ups. So 40 would need the ticks to stop while no positions come, and heartbeats to slow down. Neither was built.
+
+Two things could go without meeting any fault later. Two clusters of three servers ran side by side on four cores, twice, and were measured from second 90 to 130. The host was busy, and all figures are twice the usual or more.
+
+| Change | Thread | Before | After |
+| --- | --- | --- | --- |
+| **The control leader rests for 100 ms, or until the next tick,** while all servers are up and none drains. A verdict, a leader's claim or a drain wakes it. | Steering | 16.3, 12.1 | 7.0, 5.6 |
+| **A server counts its leads three times a tick, not twenty,** and reads older traces only after a late one | Draining | 19.8, 13.3 | 16.8, 10.9 |
+| Both | All | 317, 233 | 308, 227 |
+
+That is 3%, and within the noise of the whole. Leaving the interpreter after 128 calls was tried again beside the first pair, and gave 306.
+
+The first 30 s were 17.4 and 20.6 core-seconds in the second pair, with heaps of 600 MB. [Touching the heap](a-settled-heap.md#the-part-that-was-never-touched) had 2 of them. On a host that must first back the pages, it takes 3 for each gigabyte of a larger heap.

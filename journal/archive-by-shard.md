@@ -49,3 +49,8 @@ The third reader had a tick 25 ms after its close at the median, and 71 ms at wo
 - For its first minute a shard keeps every tick since 1970, because its first seal covers them. The first archive read 37,000 empty ticks. A young shard's export now starts a little before its first position.
 - The handover itself fixes the old cluster's last tick, and the list of queries was refused from then on. `incident` refused every ride across a switch, for that one tick.
 - The archive forgot that it had been waiting when its connection broke, so it refused a power cut that it had seen.
+
+## Corners in 0.7.0
+
+Where ticks and queries are both missing, `incident --partial` counts a query as standing only if the archive has it again later, and knows of no earlier end.
+The files are `shard-S.TICK.ticks`, `queries.TICK.ticks`, and `part-S.TICK.ticks` for a part of one tick. The archive uses a rotated secret too, until that is removed.

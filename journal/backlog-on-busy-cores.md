@@ -52,4 +52,55 @@ Each of a backlog's dozen changes of thread then waits for a core, and its secon
 
 The control group's leader also comes 3 to 4 s after its election, in which each voter replays the last 10 to 20 s of the test's query changes in cold code: 0.9 s of CPU.
 
+## A tenth of a core
+
+"The backlog is not the cost" was wrong. We then read each thread's wait for a core from the kernel, and logged the clock and the CPU time at each step of a batch.
+In those seconds 30 to 45 threads want the four cores, so every step takes ten times its CPU time, or more. At the rate of 17 ticks, a feed's 165 take about 60 ms of CPU in cold code, and a server has one to three such feeds.
+
+| Of 38 core-seconds, in five servers' first 11 s | |
+| --- | ---: |
+| The compilers | 13 |
+| The interpreter, mostly for timers, requests and the logs' replay | 14 |
+| Compiled code | 3.5 |
+| The kernel and the JVM | 7.5 |
+
+These four changes are in `benchmarks/one-batch-backlog.patch`, with their tests. They are not in the product, since the test showed no gain from them.
+
+| Change | Its own gain |
+| --- | --- |
+| Ticks with the same queries and no results are sorted, packed and encoded once. The next tick's JSON is a copy with its number changed. | Encoding 105 ticks takes about 1 ms of CPU. Seventeen took 4. |
+| Servers tell each other their first tick with results. What lies before counts as light, so a backlog is one batch. All are still asked, so a wrong guess changes no answer. | One batch in place of three. The run before it failed only in a third batch. Not timed on a quiet host. |
+| A fetch reviews only ticks that somebody has searched, and asks for none that is too old. | The single batch had made each review, every 30 ms, pass over 170 ticks. Not timed. |
+| The control group's checkpoint is saved once it is encoded, and not a round later. | A restart replays 5 s of its log on average, not 15. The time to a leader varied too much with the host to show that. |
+
+| Tried or weighed | Outcome |
+| --- | --- |
+| The compilers at nice 4, and at 10. We expected each other thread's share to double. | The cluster never became well, in one run each. The timers' code stayed in the interpreter, and filled the cores by itself. |
+| No management bean for each replica | It starts the JVM's bean server, for 90 ms of CPU before any replica opens. Taken out again, since the heap's growth starts that server too. |
+| Refuse backlogs until the cores are free | Not built. The test would allow it, but a subscriber would wait 15 s in place of 1.5. |
+| Take the others' first ticks as proof, and ask nobody | Not built. The newest overdue ticks must be asked for anyway. |
+
+These single runs of seed 31 on four cores all failed. Other work shared the host, and its load is the largest difference between them.
+
+| Code | Host's load | First query, s | Events held up | Notes |
+| --- | ---: | ---: | ---: | --- |
+| Before | Not read | 16 | 95 | |
+| The first and fourth change | 70 | 12 | 6 | One stream's third batch |
+| And the second, with [the heap's margins](a-settled-heap.md) | Over 100 | 19 | 547 | The JVM's training had timed out before any traffic |
+| All | 275 | 24 | 112 | Also `NO_RECOVERY`. A JVM's start took 1.7 times the CPU. |
+
+We then ran eight at once on the host's 32 cores, four without the patch and four with it. That was a mistake: a host that is full makes every core slow. Seven failed with `HELD_UP` and `NO_RECOVERY`, and the eighth was stopped unfinished.
+
+| | Events held up | The first start was well after, s | First query after the long outage, s |
+| --- | --- | --- | --- |
+| Without | 32, 14, 91, 822 | Never, 24, 24, 21 | 36, in the one run that got there |
+| With | 37, 104, 112 | 36, 42, 55 | 18, in the one that was stopped |
+
+The patch also adds JSON streams to the JVM's training. We suspect that of the slower first start, which was not traced. The next comparison should leave it out, and run one or two at a time on an idle host.
+With `all-down` alone, each failed its one run on a busy host. An hour earlier the old code had passed twice.
+
+**What stands in the way.** A batch still waits for four other servers, and one of them is often in its second young collection: 30 to 90 ms of CPU, and 100 to 600 by the clock.
+Heartbeats share one thread with all traffic between servers, so that thread too stands still for 400 ms at a time, and leaders are replaced for it. Touching the heaps' margins took 5.5 core-seconds of a restart.
+Timers' code runs 4 to 40 times a second, and the JVM first notices a method after 1,024 calls. Compiling it sooner is the next thing to try.
+
 **Test.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore`.

@@ -54,3 +54,7 @@ short run therefore overstates the steady cost.
 
 Stack samples found `replay` waiting for a tick's close 14 times in 17, so closes were sent five at a time. Side by side on 150
 small ticks that took 7.6 s against 7.9 s. The servers set the pace, and closes stay one at a time.
+
+## Its bounds in 0.7.0
+
+Towards the 15 million unsettled positions, each batch counts as 24 more. Positions have their own connections, so no change delays them. A batch whose tick is about to close does not wait to share a request.

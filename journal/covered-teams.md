@@ -52,10 +52,10 @@ The simulation showed two more faults of the rule. A moment with no standing que
 
 ## What stands in the way
 
-- **A tick that is loaded after 600 ms.** Three ticks were 96% of the loss in the runs on five servers. In two, every surviving leader sealed 190 to 640 ms late, so no team could help. We suspect the one disk that all five share, but have not shown it.
+- **A tick that is loaded after 600 ms.** Three ticks were 96% of the loss in the runs on five servers. In two, every surviving leader sealed 190 to 640 ms late, so no team could help. We suspect the one disk that all five share, or untouched heap, but have shown neither. [Later runs](runs/bad-hours.md#with-the-heap-touched) had no such tick.
 - **Teams at their limit cover little.** A stall and an election take 200 ms, and ten servers of 2 cores have 250 to spare.
 - **A crash among teams that only split the queries** finds the other's queries cold. Merging the survivors as the recovery would load no path. It was not built.
 - **A stop while a team is being founded** has no cover. Its move met that team's first load, and cost 0.8 of a tick on one-core servers. It now waits its six ticks too, which was not run.
-- **A team's first ticks.** On one-core servers a run with doubled queries was 99.0% on time in teams and 99.9998% as one team. Most of that was lost just after the founding. Founding in steps was not tried.
+- **A team's first ticks.** On one-core servers a run with doubled queries was 99.0% on time in teams and 99.9998% as one team. The cause was [untouched heap](founding-a-team.md), which is mended.
 - **One team** has none of this: see [its bug](bugs/failover/rolling-restart-costs-ticks.md).
 - **A plain HTTP client** waits for the one server that it talks to.

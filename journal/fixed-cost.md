@@ -28,7 +28,7 @@ Each change has threads of its own, so its row is its gain alone.
 
 - **`Poller`.** Pure events were the first plan. But these loops also wait for times, gossip and Ratis's state, and one forgotten event is a stall that no test may find.
   So a loop says for how long it has nothing to wait for, and rests that long, or 250 ms at most. Any verdict or change of a leader's claim wakes it at once, and it then polls at its old pace for 2 s.
-  A fault that makes such news is met no later than before. The control leader's steering never rests, and nor do the log and the regions on the manual clock.
+  A fault that makes such news is met no later than before. The control leader [rests only while all is well](an-idle-hour.md#what-is-left-by-method), and the log and the regions never do on the manual clock.
 - **`CommitSignal`.** Ratis's applier forgets a signal that comes between its look and its wait, and so looks every 100 ms. That could also hold a commit for as long.
 - **Steps at the same moments.** The detectors step at multiples of 25 ms of their wall clocks, so a neighbour's beat finds the thread awake. With clocks that differ, only that gain is lost.
 

@@ -53,7 +53,7 @@ Every delivery of a record must name the same tick, and the sink has no memory.
 | **The tick of Kafka's timestamp** | The task must be within the close delay, and the topic needs `LogAppendTime` |
 | The tick of its own time plus `tailwatch.hold.ms` | Safe with no memory, keeps the order, and needs no `LogAppendTime`. But every place is that much older, also from phones that upload in turn, so it is a setting. |
 
-The default counts what the running tick counts. `carry.late.ms` was refused, and is now the setting's old name.
+That default counted what the running tick counts, so [the hold has since joined it](overtaken-uploads.md). `carry.late.ms` was refused, and then made the setting's old name. That [moved timely positions again](bugs/kafka/kafka-carried-timely-positions.md), so it now takes the oldest tick that was open at Kafka's timestamp.
 
 ## What the list gains
 

@@ -83,3 +83,12 @@ The plugin shrank from 5,176 lines to 4,190, and needs one library less.
 | Without state | 269,000, 276,000, 289,000 | 6.5, 6.5, 6.0 µs |
 
 A ride's names take room in the cluster. Servers that had room for 8,800 queries took 8,552 such rides.
+
+## The benchmark's command
+
+The figure of 269,000 to 289,000 a second is for JSON with UUIDs and coordinates, with the broker, the worker and one server on four cores.
+
+```sh
+TAILWATCH_JAVA_OPTS=-Xmx4g mvn -q -Dquick -pl kafka-tests -am test -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dtest=SinkBenchmark -Dservers=1 -Ddevices=100000 -Dtasks=1
+```

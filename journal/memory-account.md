@@ -127,3 +127,7 @@ Five servers with default heaps hold 7.9 to 8.6 GB of anonymous memory for the c
 The aim was 1.5 kB. A smaller heap cannot reach it. Each JVM has about 380 MB outside its heap (the collector's tables 83, code 53, classes 70, buffers 45), which is 0.95 kB a vehicle
 by itself. With everyday traffic the least loaded heap held 0.8 GB live, nearly all in arrays of numbers, which is 2 kB more. A heap limit of 2.1 GB gave 11.4 GB in all, and full collections.
 Getting there needs paths in under 8 bytes a slot, or in mapped files, and fewer servers.
+
+## The smaller shares in 0.7.0
+
+Each server caches the names that its results list in up to a 32nd of its heap, out of the room. All matching threads work in another 32nd, and a search that needs more, up to 250 bytes a path, waits for its turn.

@@ -73,3 +73,7 @@ Two floods still got past: one from a program that was known already, and one fo
 | By the mean | 100%, the latest 160 ms after its close | | |
 
 **What is left.** A known program that changes its ids without sending more is not paced. A sender that changes its headers has [an entry of its own](bugs/memory/flood-with-changing-headers.md).
+
+## New senders
+
+The first batches of a token's new senders count together.

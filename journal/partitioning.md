@@ -201,3 +201,8 @@ mvn -q -DskipTests package
 java --add-modules=jdk.incubator.vector -Xmx14g -cp 'benchmarks/target/classes:cli/target/lib/*' \
   io.tailwatch.benchmarks.regions.PartitionBenchmark city RUSH_HOUR cost 40 2000000 50000 200 predicted-cost.svg
 ```
+
+## The curve in 0.7.0
+
+A map gives each server a few ranges of a Hilbert curve through the paths' centres. A centre is a path's mean place over 48 ticks, worked out once in 8. The distance between two centres is a lower bound too, which chooses the regions to probe.
+From each region's predicted cost and measured time, the control leader learns each server's speed. The busier the servers are, the smaller the excess that it redraws for.

@@ -36,3 +36,7 @@ have series of their own: 1,500 refused batches on three servers pushed out noth
 caller wants gone are its own. What is left is a token that repeats an accepted batch: 48 such senders wrote 238 MB on one server in 16 s.
 
 A query string was decoded when first used, which for some routes was in the audit line, after the change and after the queue had been charged. It is now decoded before routing.
+
+## Polls in the audit log
+
+A standby's polls count as one stream while each asks only for the changes since the last.

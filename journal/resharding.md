@@ -75,3 +75,8 @@ The minute is there because servers are added one by one. So it now runs from th
 - A cluster that shrinks keeps its shards. The steps would serve, and the simulation takes them, but nothing asks for it.
 - While a shard is away in the 30 ticks before the cut, it cannot be renewed. The cut ends that as soon as a renewal would.
 - By reasoning, not tested: if two names with one number first arrive in the ticks on either side of the cut, both can be accepted. The last copy then fails, and is given up, so no exact result rests on it.
+
+## Its timers in 0.7.0
+
+The copy takes three windows, and 40 ticks at least. It does not begin while a server is starting, draining or briefly away, or a shard lacks a replica.
+It is abandoned if, before the cut is named, it stalls for a minute, a disk runs short, a shard is renewed or a switch begins. The next attempt waits two minutes.

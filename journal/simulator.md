@@ -62,3 +62,29 @@ For 500,000 intersections and 2M vehicles, on an AMD EPYC that had other work, b
 | `Traffic.next` | 0.19 core-seconds |
 | `Oracle.add`, one tick | 0.37 core-seconds and 16 MB |
 | `Oracle.answer` | 6 to 7.5 s on one thread |
+
+## The scenarios
+
+These are the parameters in 0.7.0. Ticks count from the first. In `steady`, half of the riders live in the inner quarter of the city. A country's largest city is 25 times its smallest.
+
+| Scenario | Feature |
+| --- | --- |
+| `rush-hour` | 40% of riders are downtown, and drive to one suburb from tick 90 to about 240. |
+| `moving-hot-spot` | Rides last 1 to 3 minutes, and 40% start in one district, which changes in tick 90 and every 150 after. |
+| `event-crowd` | A fifth of the riders circle among 30 junctions. Their queries start in ticks 90 to 99. |
+| `parked-ties` | One vehicle in 400 and one rider in 50 stand on one point. |
+| `dirty` | One position in 100 is on a street nearby and one in 1,000 anywhere. Reports have gaps of up to 120 s. |
+| `sparse-reports` | Each vehicle reports every 2 to 5 s. |
+| `tails` | Followers wander 20 to 45 s behind, wait at lights and take side streets. |
+| `short-routes` | `tails`, and everyone takes the shortest way across town. |
+| `teleports`, `mass-jump` | In tick 90 one rider in 250, or in 10, moves to anywhere in the city. |
+| `countryside`, `lonely` | One rider in 50, or 25, is far out on a country road, or else in two emptied outskirts. |
+| `stale-fixes` | Rides last 2 to 14 minutes. 40% of them, and all other trips, start with 1 to 70 reports of a cached place. So 5% of windows are *split*. |
+| `wild-points` | One device in 19 sends 1% of its points anywhere. As many put 15% on the next street, lose 40%, or report every 2 to 61 s. |
+| `flicker` | One rider in 31 and one other vehicle in 97 jump among up to six fixed places, or share an id with a device elsewhere. Every fix downtown is 20 to 80 m off. |
+| `query-churn` | Each tick, one rider in 50 gets a query with any k, for up to 20 ticks. |
+| `fleet-churn` | One device in 20 takes a new id every two minutes, and one in 47 shares a car. Every 150 ticks a district falls silent for 20 or 70. |
+| `everyday` | `lonely` and the last five. Steady from about tick 130. |
+| `wrong-place` | `everyday`, and for 60 to 120 ticks from about tick 85 most devices of a central district report one far spot: 1% to 2% of vehicles and about 5% of riders. With an even seed they go round it. |
+| `country-day` | `everyday` everywhere. Each city has a peak of 145 ticks, and they begin in turn from tick 30 to 270: a fifth of its riders drive from downtown to one suburb, and twice as many brief queries start. One of the three largest has a `wrong-place`, which `--wrong-place` sets. |
+| `country-night` | Rides last 2 to 14 minutes, and each device keeps a period of 1 to 5 s. A quarter of the riders share a car, and half have a driver whose phone reports too. Crowds round one venue for every 50,000 nodes grow from 5% of the riders to 10%. A fifth of the `--queries` start in one tick from 80 to 100. No fix is wrong. |

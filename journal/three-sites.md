@@ -1,7 +1,7 @@
 # One cluster over three sites
 
 Three sites worked at 10 ms apart, nearly at 30, and not at 70. A tick waited for seven to ten round trips in a row, and its deadline was fixed.
-**The city now holds on separate machines. On the rig it did not, and at 30 ms it did worse than before:** see [the runs](runs/three-sites.md).
+**The city now holds.** On the rig it first did worse than before: see [the runs](runs/three-sites.md), and [pacing](pacing-between-sites.md) for why.
 `benchmarks/wan.cpp` delays and loses real packets, so TCP meets what it would between cities. R is the round trip.
 
 ## What a message costs
@@ -11,7 +11,7 @@ The plan counted half an R for each hop. Plain sockets on that rig showed three 
 | Finding | Measured | What was done |
 | --- | --- | --- |
 | A message's last packet is repeated only after 200 ms | 100 bytes there and back at 30 ms, with 2% lost: p97 271 ms | `TCP_RTO_MIN_US` of 20 ms on every link: 93 ms |
-| Loss-based TCP cannot carry a tick | 500 kB at 30 ms, with 0.1% lost: Reno 467 ms, BBR 77. Cubic was not allowed here. | The manual asks for BBR |
+| Loss-based TCP cannot carry a tick | 500 kB at 30 ms, with 0.1% lost: Reno 467 ms, BBR 77. Cubic was not allowed here. | Long links use BBR, where it is allowed |
 | BBR spreads a burst over about a round trip, since its rate is that of earlier bursts | 10 kB took 75 ms, and 500 kB 77 | Bulk was taken off the critical path. What crosses should cross once. |
 
 An empty frame after each message would expose a lost tail on older kernels too. It was not built: behind a paced burst it joins the last packet, and a route's `rto_min` does the same.
@@ -68,7 +68,7 @@ it says that it has synced the entry, and the follower then syncs it in that ter
 
 ## What stands in the way
 
-**At the city's size, something that [the runs](runs/three-sites.md) did not find.** The changes were chosen at small loads, where bytes cost nothing.
+The changes were chosen at small loads, where bytes cost nothing. [Pacing](pacing-between-sites.md) has since dealt with what follows.
 
 **One BBR connection that is never idle.** Every ten seconds it sends four packets a round trip for 200 ms, and it then drains its backlog only slowly. With 200 kB every 100 ms and 0.1% lost, a message's delay was, in ms:
 

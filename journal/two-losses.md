@@ -44,6 +44,8 @@ In ticks' worth of results, with `benchmarks/pinned.py --init=--replicas=5 --fau
 The first row's data was on a shared disk, and the others' in memory. Its pause and loss had two elections that ended in the same millisecond, 1.8 s after the loss, so we suspect that disk. It was not traced.
 
 A power cut that one of five does not survive was exact again after 8 s, in the fault test on eight cores. On four cores of a busy host it took over 20 s, of which 17 passed before the control group had a leader.
+With [a patch that shortens the replay](backlog-on-busy-cores.md#a-tenth-of-a-core) it had one after 8 s there, and positions were saved after 17. But that cluster was not well in two minutes.
+Thirty replicas, the test's clients and the compilers kept the cores full, so matching, which yields to them, got a fortieth of a core on each server. That was one run, at a host's load of 70.
 
 **The limit** is what needs the lost regions, for as long as nobody holds them. That was a third of the results in these runs. A loss costs that much if its recovery comes too late for a tick's search, and otherwise nothing.
 What stands in the way of less is the heirs' cold search, which overran the next tick on servers of one core.

@@ -4,9 +4,11 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 
 | Entry | Question | Answer |
 | --- | --- | --- |
+| [scorecard-of-0.7.0](scorecard-of-0.7.0.md) | What does the scorecard give on one machine in 0.7.0? | In one run each, the bad hour, the hot spot and a crash met their goals. The day, the peak, two losses at once, plain clients and idle servers missed. |
+| [figures-of-0.7.0](figures-of-0.7.0.md) | What does the release hold on separate machines? | On very busy hosts, no large load at 99.9%, and the day no better than 0.6.0 |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. |
 | [cost-of-leases-and-a-standby](cost-of-leases-and-a-standby.md) | What do leases, generations and a standby cost the everyday city? | Nothing that three runs can show; a standby is 210 ms behind, and two switches lost nothing |
-| [bad-hours](bad-hours.md) | What do stalls, a crash and restarts cost the city? | With covered teams, results only in ticks that are loaded very late, or on nearly full servers |
+| [bad-hours](bad-hours.md) | What do stalls, a crash and restarts cost the city? | With covered teams and a touched heap, nothing in the last run. Plain clients lose a stalled server's share |
 | [baseline](baseline.md) | What did the first working version do? | The city on five servers, with a p99 of 147 ms |
 | [one-machine](one-machine.md) | The city on one machine, commit by commit | CPU fell by a quarter, and then by a fifth |
 | [five-servers](five-servers.md) | The city on five machines | Every run without faults |
@@ -27,4 +29,6 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [where-the-time-goes](where-the-time-goes.md) | Where does a tick's time go on separate machines, and why are the last ones last? | Half of it in waiting for the slowest region: a growing heap, hosts whose speed swings, and at the peak one burst of events |
 | [check-of-teams-and-resharding](check-of-teams-and-resharding.md) | Do the promises hold under faults while teams form, the log is resharded and replicas change? | No loss or wrong answer was found on real servers |
 | [check-of-sites-and-direct-writes](check-of-sites-and-direct-writes.md) | Do the promises hold between sites, with direct writes and events in pieces, and do the older bugs stay mended? | No loss or wrong answer was found. One older case still fails. |
-| [three-sites](three-sites.md) | Does the city run over three sites? | On separate machines, at 30 and 70 ms. On one machine's simulated links it does not, and is worse than before at 30. |
+| [check-of-0.7.0](check-of-0.7.0.md) | Does the release keep every promise under faults, with Kafka, sites, a switch, a restore and 200,000 vehicles? | No loss or wrong result was found. A path that is read just after a switch lacks its newest positions. |
+| [release-of-0.7.0](release-of-0.7.0.md) | Does the release pass all faults, new seeds and the older bugs' cases, open every release's files, and take over from 0.6.0? | Yes, after two fixes to the Kafka sink. Seed 31 fails on four cores, one known case fails, and 33 of 162 cases have no verdict. |
+| [three-sites](three-sites.md) | Does the city run over three sites? | Yes, at 30 and 70 ms. Over simulated links with small packets, only since BBR is renewed. |

@@ -110,3 +110,35 @@ ececdb96 has all corrections. One team was had by putting all servers in one zon
 | The Java client's feeds, with nginx's address alone | 100% on time |
 | 20 subscribers that hold one stream each, and reconnect as a browser does | 97.4% on time. The worst missed 13 results in 146. |
 | Senders that try each batch once | 99.46% saved. A pause of 1.5 s or a crash costs 0.22 of a tick. |
+
+## With the heap touched
+
+0211a741, which [touches the whole heap](../founding-a-team.md). The city on five servers of 4 cores that ran nothing else, with `--warmup 65 --ticks 205`. One run each.
+So short a run has few small pauses: 15 and 16 faults were drawn in all. All 12 samples equalled the oracle, and no stream had a gap.
+
+| Load | Seed | On time | Saved | p50 / p99, ms | Cores |
+| --- | ---: | ---: | ---: | --- | ---: |
+| `bad-hour` | 4421 | 100% | 100% | 379 / 614 | 8.7 |
+| The same, with [a yielding compiler](../compiling-after-a-fault.md) | 4421 | 100% | 100% | 401 / 635 | 9.3 |
+| `bad-hour-nginx`, with that compiler too | 4422 | 99.41% | 98.01% | 395 / 586 | Not read |
+
+`--explain` now times small syncs beside the servers'. None took over 100 ms, and no tick lost results to a late seal. So what delayed every seal with seed 9311 stays unknown, and that seed was not run again.
+
+No healthy server gave up work, before the load or under it. The one drain was of the leads of a server that was losing 35% of its time.
+
+Half the city on servers of 2 cores, on a busy machine, had 99.994% on time and 99.998% saved through 37 pauses and stolen time. Its heap was touched by starting it small.
+One server [ran out of room to copy into](../a-settled-heap.md) as it reloaded its region after 25 s away, and had by then taken a lead back. That cost 2,000 positions.
+
+### Behind nginx
+
+nginx must be on the `PATH`, which is most likely why the earlier run did not start. Senders try each batch once. Two short pauses were left out for want of time.
+
+| Fault | Ticks' worth of the feeds' results lost | Of positions |
+| --- | ---: | ---: |
+| A pause of 25 s | 1.20 | 3.35 |
+| A crash | 0.02 | 0.71 |
+| Three restarts | 0 | 0.01 |
+| Eight pauses under 0.6 s | 0 | 0.025 |
+
+In the long pause the servers had every result on time, and about a ninth of them reached the feeds late. We suppose that nginx kept sending reopened streams to the paused server, since the manual's `streams` group has `max_fails=0`.
+The 20 plain subscribers were 96.7% on time, and the worst missed 36 results of 201. A balancer that checks `/readyz` was not tried.

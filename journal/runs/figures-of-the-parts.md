@@ -123,6 +123,7 @@ Real traffic moves in platoons, so expect more strangers near a real rider.
 | 45 s | 0% | 1% | 25% | 3% |
 
 A cell has about 470 followers downtown and 2,900 elsewhere, so it is good to ±5 and ±2 points. In traffic four times as dense, the downtown top 10 has 53% at 10 s.
+With real Chicago tracks overlaid into dense traffic, followers 20 s and 40 s behind were listed 47% and 19% of the time.
 
 ```sh
 ./tailwatch graph generate --intersections 500000 --seed 1 --out city
@@ -147,7 +148,7 @@ These are simulated tails, 20 to 45 s behind, that wander in lag, wait at lights
 
 A row has at least 400 riders of each kind, so it is good to ±5 points. The last three are the scenarios `SPARSE_REPORTS`, `FLICKER` and `RUSH_HOUR`.
 The last column misled. A separate simulation on two real maps had a stranger stay for five minutes with 22% to 25% of unfollowed riders. That was one run each on Baltimore (25%) and central Xi'an (22%), and is not in this repository.
-3,000 cars took near-shortest routes and stopped at shared lights. Of 1,000 rides, 300 were given a follower and 150 an innocent car on the same route. Phones reported every 1 to 5 s, 5 to 15 m off. The figure for counting turns is from there too.
+3,000 cars took near-shortest routes and stopped at shared lights. Of 1,000 rides, 300 were given a follower and 150 an innocent car on the same route. Phones reported every 1 to 5 s, 5 to 15 m off. Counting turns did not help there: set to flag 1% of unfollowed rides, it caught 8% to 9% of followers.
 [Fixes as they come](../fixes-as-they-come.md#what-the-list-gains) has the runs on `short-routes`.
 
 ```sh
@@ -173,6 +174,8 @@ distances. It keeps running sums, caches distances, and abandons a candidate onc
 | Everyday, 30,000 intersections: 120,000 vehicles, 3,000 queries | 188 | 10,472 | 56 | 9.1 |
 | The clean load, with the engine of 0.5.0 | 453 | 3,785 | 8.4 | 5.0 |
 | The everyday one likewise. The span before had ratios of 53 and 9.8. | 101 | 9,918 | 98 | 16.7 |
+| The clean load, with the engine of 0.7.0, at the lowest priority on a full machine | 675 | 5,182 | 7.7 | 5.1 |
+| The everyday one likewise. The span before had ratios of 133 and 17.2. | 96 | 16,885 | 176 | 26.2 |
 
 The baseline's cache keeps filling, so a long run tends to the second ratio.
 

@@ -1,6 +1,25 @@
 # Three sites
 
-The design is in [three-sites](../three-sites.md). Links had 0.1% loss each way, jitter of a fifth, and BBR. Traffic was everyday, with mobile delay. Every row is one run. *Before* is d54a8ef5. No checked answer was wrong.
+The design is in [three-sites](../three-sites.md). Links had 0.1% loss each way, jitter of a fifth, and BBR. Traffic was everyday, with mobile delay. Every row is one run. *Before* is d54a8ef5, unless a section names another. No checked answer was wrong.
+
+## The city on one machine, with eight relays
+
+`benchmarks/scorecard sites-30` and `sites-70`, on 32 quiet cores with packets of 1,500 bytes, seeds 681 to 683. Here *before* is aa19a1f9, which has the new rig, and *after* is 0809fd16, which [renews BBR](../pacing-between-sites.md) and has the two fixes for a lost site. They ran alternately.
+After 55 ticks of warm-up and 55 without a fault, one site was cut off for 4 s. Fifteen seconds later another lost power for 14. The first columns are of the first 52 ticks.
+
+| Round trip, ms | Build | On time | Saved | p50, ms | Slowest, ms | The cut: stale, refused, in ticks | The power cut |
+| ---: | --- | ---: | ---: | ---: | ---: | --- | --- |
+| 30 | Before | | | | | Over 1, 0.18 | 8.0, 0.27 |
+| 30 | After | 100% | 100% | 566 | 737 | 0, 0 | 2 results, 0 |
+| 30 | Before | 99.54% | 99.98% | 674 | 1,303 | 1.6, 0.01 | 5.6, 0.05 |
+| 30 | After | 100% | 100% | 501 | 643 | 0, 0 | 0, 0 |
+| 70 | Before | | | | | 4.2, 1.3 | 0.87, 0.07 |
+| 70 | After | 100% | 100% | 671 | 815 | 0, 0.04 | 0.12, 0.02 |
+
+A time limit ended two runs of *before* ahead of their check, and the empty cells were not kept. The host held back 7% of the cores' time in the one at 70 ms.
+Three teams had formed before the faults in the other four. Six faults are few, since the cost depends on where in a tick one falls: those at 30 ms began 210 to 720 ms after a close.
+
+The sites exchanged 72 to 83 MB/s. The relays dropped nothing, and the busiest took 0.21 of a core.
 
 ## The city on six separate machines of 4 cores
 
@@ -23,7 +42,7 @@ After 65 ticks of warm-up and 68 to 81 without a fault, one site was cut off for
 **Here the new build is the better one, and holds the city.** It misses the goal for a lost site at 30 ms in two runs of three, and for saved positions in two of six. The 3.0 ticks were not traced.
 These runs do not say whether the relay or its smaller packets made the difference.
 
-## The city on one machine, with six servers of 4 cores
+## The city on one machine, with one relay
 
 `benchmarks/scorecard sites-30` and `sites-70`, at 30b0384f, on 32 quiet cores. After 55 ticks of warm-up and 62 without a fault, a site lost power for 14 s. **Every goal was missed, and at 30 ms the new build was worse.**
 
@@ -39,7 +58,7 @@ These runs do not say whether the relay or its smaller packets made the differen
 The two runs of *before* were ended by a time limit as `bench` finished. The new build has other changes too. In all four of its runs three teams formed, and at 30 ms they merged again within 35 s.
 With a site lost, every run refused positions, up to 6.4% of the whole run's, and acknowledgements took 5 s or more.
 
-The cause is not known. A seal of ten round trips in both builds says that the links were full. The candidates, none of them tested:
+A seal of ten round trips in both builds says that the links were full. [The relay was](../pacing-between-sites.md). The candidates were:
 
 - The relay has one core, and its load was not recorded. Separate machines would settle that.
 - Three teams each send every result to two sites, six times the bytes of one team before. A copy that is overdue is sent up to twice more.

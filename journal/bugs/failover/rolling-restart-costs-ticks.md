@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by** `tailwatch faults --faults rolling-restart`, which allows no stale tick, and by [runs on 40 machines](../../../docs/performance.md#what-faults-cost). There a rolling restart cost 5.5 ticks' worth and a zone 3.1.
+**Found by** `tailwatch faults --faults rolling-restart`, which allows no stale tick, and by [runs on 40 machines](../../runs/scorecard-of-0.3.0.md). There a rolling restart cost 5.5 ticks' worth and a zone 3.1.
 
 **How it shows.** With five servers on four cores the fault test failed as `TOO_COSTLY` twice, with two ticks and with one. Only the second run was traced. One trail query was `incomplete` for one tick, four ticks after a restarted server had its region again.
 

@@ -51,7 +51,7 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 | [kafka-unstoppable-task](kafka-unstoppable-task.md) | A Kafka task that waited could not be stopped | fixed |
 | [kafka-carried-every-second-position](kafka-carried-every-second-position.md) | `carry.late.ms` carried only every second position | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-carried-is-exact](kafka-carried-is-exact.md) | Results say `exact` of positions that `carry.late.ms` has moved | obsolete: [kafka-without-state](../../kafka-without-state.md) |
-| [kafka-carried-timely-positions](kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | obsolete: [kafka-without-state](../../kafka-without-state.md) |
+| [kafka-carried-timely-positions](kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | fixed |
 | [kafka-deleted-state-topic](kafka-deleted-state-topic.md) | A deleted Kafka state topic stopped the whole fleet's positions | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-idle-task-had-no-marks](kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-quiet-task-missed-a-deletion](kafka-quiet-task-missed-a-deletion.md) | A quiet Kafka task did not notice that the state topic was deleted | obsolete: [kafka-without-state](../../kafka-without-state.md) |

@@ -1,13 +1,19 @@
 # `carry.late.ms` moved timely positions
 
-Status: obsolete. See [kafka-without-state](../../kafka-without-state.md). Until then: fixed. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** All 15 positions that were written 250 ms before their close were saved in a later tick.
 
 **Cause.** `Carrier` moves on 300 ms before a close, and used the same tick to say what is late.
 
-**Fix.** Every position is sent for its own tick. Only one that comes back `late` is carried.
+**First fix.** Every position is sent for its own tick. Only one that comes back `late` is carried.
 
-**Cost.** A carried position is sent twice. That was not measured.
+**It came back** before 0.7.0, when [the sink lost its state](../../kafka-without-state.md) and the setting became a name for `max.age.ms`. That takes the tick that was running at Kafka's timestamp, so with a close delay of 2 s all 15 moved again.
+The test had gone with `Carrier`. The check of the release found it, by running the old case.
 
-**Test.** `PositionsIntakeTest.aPositionJustBeforeItsCloseIsNotCarried`
+**Fix.** A position counts for its own tick, or for the oldest that was open 150 ms after Kafka's timestamp, whichever is later. That needs no memory, and keeps the order of a device's uploads.
+With only that, a carried position took the place of the next tick's own fix, which was then refused: 8 of 8 times. So it is sent 300 ms before that tick's close, as in 0.6.0. Only the sending goes by the clock.
+
+**Cost.** A task that takes over 150 ms from Kafka to the cluster has some carried positions refused, where 0.6.0 carried them further. `max.age.ms` allows it the whole close delay.
+
+**Tests.** `PlacementTest.carryingMovesOnlyLatePositionsAndOnlyToTheOldestOpenTick`, `PositionsIntakeTest.carryingSavesATimelyPositionInItsOwnTickAndALateOneInTheOldestOpen` and `ShipmentsTest.aPositionThatYieldsGoesAfterItsTicksOwnFixAndBeforeTheClose`

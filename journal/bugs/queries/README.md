@@ -4,7 +4,7 @@ Adding, replacing and ending queries and feeds. [The list of areas](../README.md
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
-| [late-copy-turns-away-the-next-change](late-copy-turns-away-the-next-change.md) | A late copy of a change without `unchanged_since` makes the next change fail with 412 | open |
+| [late-copy-turns-away-the-next-change](late-copy-turns-away-the-next-change.md) | A late copy of a `PUT` without `unchanged_since` makes the next change fail with 412 | limit |
 | [refused-addition-blocked-an-end](refused-addition-blocked-an-end.md) | A late copy of an addition with no version made the next end fail with 412 | fixed |
 | [tie-of-two-partitions-goes-by-arrival](tie-of-two-partitions-goes-by-arrival.md) | Three changes of one id and time, in two partitions, end or start a ride by their order of arrival | fixed |
 | [feed-end-left-a-repeated-query](feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | fixed |

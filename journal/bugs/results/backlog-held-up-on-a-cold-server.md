@@ -20,7 +20,8 @@ With all four, that command and `all-down-one-late` each passed in one run. The 
 **What is left.** When five cold servers share four cores, a collection of 100 ms of CPU stops one for up to 750 ms. A resume of six ticks took 1.17 s, so the test can still fail. `old-generation` held up no stream, but failed as `LATE_AS_EXACT` before its fault began. An event came 283 ms after its deadline, from a server that had stood still for 550 ms across it, probably between judging the event and writing it.
 In a later run of each, `old-generation` passed, and the first command failed by 8 ms. One stream's last 42 ticks came 514 ms after the batch before. Another server, which such a batch asks for results, stood still for 374 ms of that.
 One more run of that command, at e4a273fd, passed.
-[Later changes](../../fixed-cost.md#the-fault-test) made it two batches, and the command still passes only at times. A lower priority for the compilers was not tried. No test asserts speed.
+[Later changes](../../fixed-cost.md#the-fault-test) made it two batches, and the command still passes only at times.
+[A cheaper backlog in one batch, and a lower priority for the compilers](../../backlog-on-busy-cores.md#a-tenth-of-a-core), did not make it pass. On a full host it also fails with `NO_RECOVERY`. No test asserts speed.
 
 **Tests.** `LargeEventsTest.aColdServerGivesABacklogWithinTheFaultTestsLimit`, `ManualStreamsTest.aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady`, `LiveStreamsTest.aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm` and `LiveStreamsTest.aServerThatIsStartingTakesNoStreamWhileItsQueriesAreBeingReplayed`.
 `BusyStartTest`, expected to fail, gives simulated servers such stops whenever a stream opens, which is far more often than real ones have them.

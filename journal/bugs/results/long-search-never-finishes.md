@@ -12,3 +12,4 @@ That lasts while its key serves: at most 13 ticks of a window of 60. Each new ke
 **Why the rest is not fixed.** A candidate that was dropped is known to be out only while the key is in the window, so nothing carries over to the next key. In the forest, every tick changes the bounds that ruled paths out.
 
 **Tests.** `TrailSearchTest.aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen` passes. `oneThatNeedsLongerThanAKeyServesFinishesToo` is expected to fail.
+It first gave a search of 20 ticks only 12, so no fix could have made it pass. With more, its rider stood still and the search became cheap. Now the rider keeps jumping, and the search has 40.

@@ -4,6 +4,8 @@ Following another cluster, and switching to it. [The list of areas](../README.md
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [old-result-incomplete-after-a-switch](old-result-incomplete-after-a-switch.md) | After a switch, the old cluster gave a delivered result as incomplete | open |
+| [path-lacks-the-last-ticks](path-lacks-the-last-ticks.md) | Just after a switch, a vehicle's path lacks its newest positions | fixed |
 | [off-map-position-at-the-handover](off-map-position-at-the-handover.md) | A position on a removed road, just before a handover, costs two windows | partly fixed |
 | [successor-lacks-earlier-ticks](successor-lacks-earlier-ticks.md) | A successor gave up the tick before its first, and cannot answer for all earlier ones | partly fixed |
 | [clusters-followed-each-other](clusters-followed-each-other.md) | Two clusters followed each other, and nobody served | fixed |

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A slow call may be made several times. All are safe to repeat.
 
-**Test.** `HttpClusterTest.serversThatHangAreNotWaitedOut`.
+**Test.** `RaceTest.serversThatHangAreNotWaitedOut`.

@@ -85,10 +85,6 @@ final class Http implements AutoCloseable {
         return () -> credential.compareAndSet(next, earlier);
     }
 
-    void useToken(String token) {
-        credential.set(new Credential(token));
-    }
-
     Credential credential() {
         return Objects.requireNonNull(credential.get());
     }
@@ -169,9 +165,13 @@ final class Http implements AutoCloseable {
     }
 
     private Map<String, String> headers(Credential with) {
+        return headers(with.token, cluster);
+    }
+
+    static Map<String, String> headers(@Nullable String token, @Nullable String cluster) {
         Map<String, String> headers = new HashMap<>();
-        if (with.token != null) {
-            headers.put("Authorization", "Bearer " + with.token);
+        if (token != null) {
+            headers.put("Authorization", "Bearer " + token);
         }
         if (cluster != null) {
             headers.put(ApiNames.CLUSTER_HEADER, cluster);

@@ -1,15 +1,22 @@
 package io.tailwatch.client;
 
+import io.tailwatch.client.log.ClusterReader;
+import io.tailwatch.client.log.Exchange;
+import io.tailwatch.client.log.Exchange.Request;
+import io.tailwatch.client.log.Race;
+import io.tailwatch.client.log.ServersFailed;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -24,23 +31,30 @@ public final class LogReader implements AutoCloseable {
     /** The server may itself wait for another cluster. */
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
 
-    final ClientOptions options;
-    final Http http;
+    /** Asks each server once at most. */
+    interface Round<T> {
+        T run() throws ServersFailed, InterruptedException;
+    }
 
-    /** Calls stay with one server until it fails. */
-    private volatile URI current;
+    final TokenAccess access;
+
+    private final ClientOptions options;
+    private final ClusterReader reader;
+
+    /** So that an interrupt ends a call on any kind of thread. */
+    private final ExecutorService threads = NewerJava.requestThreads();
 
     /** The given addresses, and those of the cluster's own that are known to mean something here. */
     private final Set<URI> known = ConcurrentHashMap.newKeySet();
 
     public LogReader(ClientOptions options) {
-        this(options, new Http(options));
+        this(options, new TokenAccess(options));
     }
 
-    private LogReader(ClientOptions options, Http http) {
+    private LogReader(ClientOptions options, TokenAccess access) {
         this.options = options;
-        this.http = http;
-        current = options.servers().get(0);
+        this.access = access;
+        reader = new ClusterReader(access, Race.inTurn(threads));
         known.addAll(options.servers());
     }
 
@@ -49,61 +63,68 @@ public final class LogReader implements AutoCloseable {
      * closed. Close it too.
      */
     public LogReader withServers(List<URI> servers) {
-        return new LogReader(options.withServers(servers), http.withOwnConnections());
+        return new LogReader(options.withServers(servers), access);
     }
 
     public void useToken(String token) {
-        http.useToken(ClientOptions.checked(token));
+        access.useToken(ClientOptions.checked(token));
     }
 
     /** Of whichever cluster answers first at the options' addresses. */
     public LogDescription describe() throws InterruptedException {
-        return descriptionIn(get(options.servers(), "/v1/log", DESCRIPTION_PATIENCE, any -> true));
+        return describe(options.servers(), any -> true);
     }
 
     /** In one attempt. */
     public LogDescription describe(URI server) throws InterruptedException {
-        return descriptionIn(http.send(server, Call.of("GET", "/v1/log"), DESCRIPTION_PATIENCE)
-                .bodyOfRead());
+        return persist(
+                new Backoff(Duration.ZERO), () -> reader.describe(List.of(server), any -> true, DESCRIPTION_PATIENCE));
     }
 
     /** Of that cluster, whatever others answer at the options' addresses. */
     public LogDescription describe(String cluster) throws InterruptedException {
-        return describe(options.servers(), cluster);
+        return describe(options.servers(), cluster::equals);
     }
 
     /** The same cluster's newest description, also from servers that it has gained. */
     public LogDescription describe(LogDescription earlier) throws InterruptedException {
-        return describe(givenAnd(earlier.servers()), earlier.cluster());
+        return describe(givenAnd(earlier.servers()), earlier.cluster()::equals);
     }
 
-    private LogDescription describe(List<URI> servers, String cluster) throws InterruptedException {
-        return descriptionIn(get(
-                servers,
-                "/v1/log",
-                DESCRIPTION_PATIENCE,
-                body -> descriptionIn(body).cluster().equals(cluster)));
+    private LogDescription describe(List<URI> servers, Predicate<String> isWanted) throws InterruptedException {
+        return call(() -> reader.describe(servers, isWanted, DESCRIPTION_PATIENCE));
     }
 
     /** Takes one step of a switch. It needs the right {@code admin}. One server's refusal is final. */
     public Switch.Report order(Switch.Order order) throws InterruptedException {
-        Call call = Call.json("POST", Switch.PATH, order);
         List<URI> servers = options.servers();
-        Switch.Report report = Json.read(
-                send(servers, call, ORDER_PATIENCE, any -> true, refusal -> refusal.status() == 400),
-                Switch.Report.class);
+        Reply reply = call(() -> reader.ask(servers, server -> orderAt(server, order)));
+        Switch.Report report = Json.read(reply.bodyOfChange(), Switch.Report.class);
         if (report.stage() == Switch.Stage.STUCK) {
             // The next server may have a way to the other cluster.
-            current = servers.get((servers.indexOf(current) + 1) % servers.size());
+            reader.prefer(servers.get((servers.indexOf(reply.server()) + 1) % servers.size()));
         }
         return report;
     }
 
+    private Reply orderAt(URI server, Switch.Order order) throws IOException {
+        try {
+            return Reply.of(
+                    server,
+                    200,
+                    access.call(server, Request.post(Switch.PATH, order, ORDER_PATIENCE))
+                            .bytes());
+        } catch (Exchange.Refused refused) {
+            if (refused.status() != 400) {
+                throw refused;
+            }
+            return replyOf(server, refused);
+        }
+    }
+
     /** Gives the tick from which the standby is to own all. It needs the right {@code admin}. */
     public long claim(LogDescription cluster, Switch.Claim claim) throws InterruptedException {
-        Call call = Call.json("POST", Switch.CLAIM_PATH, claim);
-        return Json.read(send(serversOf(cluster), call, CLAIM_PATIENCE, any -> true, any -> false), Switch.Limit.class)
-                .tick();
+        return call(() -> reader.claim(serversOf(cluster), claim, CLAIM_PATIENCE));
     }
 
     /**
@@ -113,7 +134,7 @@ public final class LogReader implements AutoCloseable {
      */
     public byte[] get(LogDescription cluster, String path, Duration timeout, Predicate<byte[]> isItsOwn)
             throws InterruptedException {
-        return get(serversOf(cluster), path, timeout, isItsOwn);
+        return call(() -> reader.get(serversOf(cluster), Request.get(path, timeout), isItsOwn));
     }
 
     /** Makes no connection yet. */
@@ -121,55 +142,46 @@ public final class LogReader implements AutoCloseable {
         return new ShardStream(this, cluster, shard, fromTick, untilTick);
     }
 
-    private byte[] get(List<URI> servers, String path, Duration timeout, Predicate<byte[]> isWanted)
-            throws InterruptedException {
-        return send(servers, Call.of("GET", path), timeout, isWanted, any -> false);
+    Backoff newBackoff() {
+        return new Backoff(options.giveUpAfter());
     }
 
-    private byte[] send(
-            List<URI> servers, Call call, Duration timeout, Predicate<byte[]> isWanted, Predicate<Reply> isFinal)
-            throws InterruptedException {
-        Backoff backoff = new Backoff(options.giveUpAfter());
-        int first = Math.max(0, servers.indexOf(current));
-        for (int attempts = 1; ; attempts++) {
-            URI server = servers.get((first + attempts - 1) % servers.size());
-            Reply reply = http.send(server, call, timeout);
-            if (reply.isSuccess()) {
-                if (isWanted.test(reply.body())) {
-                    current = server;
-                    known.add(server);
-                    return reply.body();
+    private <T> T call(Round<T> round) throws InterruptedException {
+        T answer = persist(newBackoff(), round);
+        reader.preferred().ifPresent(known::add);
+        return answer;
+    }
+
+    /** It goes on while any server could answer differently, since even a refusal may be another cluster's. */
+    static <T> T persist(Backoff backoff, Round<T> round) throws InterruptedException {
+        while (true) {
+            try {
+                return round.run();
+            } catch (ServersFailed failed) {
+                List<Reply> replies = failed.failures().stream()
+                        .map(failure -> replyOf(failure.server(), failure.cause()))
+                        .toList();
+                if (replies.stream().noneMatch(Reply::isWorthRepeating) || !backoff.pauseAfter(replies.get(0))) {
+                    throw replies.get(0).asException();
                 }
-                reply = ofAnotherCluster(server);
-            } else if (isFinal.test(reply)) {
-                throw reply.asException();
+            } catch (RejectedExecutionException closed) {
+                throw new ClientException(ClientException.NO_REPLY, "the reader has been closed");
             }
-            giveUpOrPause(reply, attempts, servers.size(), backoff);
         }
     }
 
-    /** Every server is tried before each pause, since even a refusal may be another cluster's. */
-    static void giveUpOrPause(Reply failure, int attempts, int servers, Backoff backoff) throws InterruptedException {
-        if (attempts % servers == 0 && !(failure.isWorthRepeating() && backoff.pauseAfter(failure))) {
-            throw failure.asException();
+    private static Reply replyOf(URI server, IOException failure) {
+        if (failure instanceof Exchange.Refused refused) {
+            return Reply.of(server, refused.status(), refused.body());
         }
-    }
-
-    static Reply ofAnotherCluster(URI server) {
-        return Reply.problem(server, ClientException.NO_REPLY, "another cluster, or a later tenure, answers", false);
-    }
-
-    private static LogDescription descriptionIn(byte[] body) {
-        LogDescription description;
-        try {
-            description = Json.read(body, LogDescription.class);
-        } catch (UncheckedIOException e) {
-            throw new ClientException(ClientException.NO_REPLY, "the reply to /v1/log is not Tailwatch's: " + e);
+        if (failure instanceof ClusterReader.Unreadable) {
+            return Reply.problem(server, 406, String.valueOf(failure.getMessage()), false);
         }
-        ShardReader.whyUnreadable(description).ifPresent(why -> {
-            throw new ClientException(406, why);
-        });
-        return description;
+        return Reply.failed(
+                server,
+                failure instanceof Exchange.Silence && failure.getCause() instanceof IOException cause
+                        ? cause
+                        : failure);
     }
 
     /**
@@ -205,6 +217,6 @@ public final class LogReader implements AutoCloseable {
     /** Close its streams first. */
     @Override
     public void close() {
-        http.close();
+        threads.shutdownNow();
     }
 }

@@ -1,13 +1,17 @@
 package io.tailwatch.client;
 
+import io.tailwatch.client.log.Race;
+import io.tailwatch.client.log.ShardReader;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's ticks, each as soon as it is sealed, with its vehicles' names. It reads at the shard's leader, which saves a hop, and goes on at
@@ -15,20 +19,19 @@ import org.jspecify.annotations.Nullable;
  * within a few seconds.
  */
 public final class ShardStream implements AutoCloseable {
-    private final LogReader reader;
-    private final LogDescription cluster;
+    private final LogReader log;
+    private final boolean onManualClock;
+    private final int serverCount;
     private final ShardReader ticks;
-    private final List<URI> servers;
-    private int turn;
-    private @Nullable StreamConnection open;
 
-    ShardStream(LogReader reader, LogDescription cluster, int shard, long fromTick, long untilTick) {
-        this.reader = reader;
-        this.cluster = cluster;
-        ticks = new ShardReader(cluster, shard, fromTick, untilTick);
-        servers = reader.serversOf(cluster);
+    ShardStream(LogReader log, LogDescription cluster, int shard, long fromTick, long untilTick) {
+        this.log = log;
+        onManualClock = cluster.onManualClock();
+        List<URI> servers = new ArrayList<>(log.serversOf(cluster));
         int leader = servers.indexOf(cluster.leaders().get(shard));
-        turn = leader < 0 ? shard : leader;
+        Collections.rotate(servers, -(leader < 0 ? shard : leader));
+        serverCount = servers.size();
+        ticks = new ShardReader(log.access, Race.inTurn(Runnable::run), cluster, servers, shard, fromTick, untilTick);
     }
 
     /** Asks for what is left of the ticks of a lost generation. Call it first. Release 0.5.0 refuses such a stream. */
@@ -43,65 +46,30 @@ public final class ShardStream implements AutoCloseable {
 
     /** Waits for the next tick. Empty after the last that was asked for, or the last of a cluster that has handed over. */
     public Optional<ShardTick> next() throws InterruptedException {
-        Backoff backoff = new Backoff(reader.options.giveUpAfter());
-        for (int attempts = 1; ticks.hasTicksLeft(); attempts++) {
-            URI server = servers.get(Math.floorMod(turn, servers.size()));
-            Reply failure;
+        Backoff backoff = log.newBackoff();
+        for (int breaks = 1; ticks.hasTicksLeft(); breaks++) {
+            URI server = LogReader.persist(backoff, () -> ticks.connect(Duration.ZERO));
             try {
-                failure = open == null ? connect(server) : null;
-                if (failure == null) {
-                    return read();
-                }
+                return ticks.read();
             } catch (IOException e) {
-                // A manual clock may stand still for days.
-                if (e instanceof SocketTimeoutException && open != null && cluster.onManualClock()) {
-                    backoff = new Backoff(reader.options.giveUpAfter());
+                ticks.close();
+                if (Thread.interrupted()) {
+                    throw new InterruptedException();
                 }
-                failure = Reply.failed(server, e);
+                // A manual clock may stand still for days.
+                if (e instanceof SocketTimeoutException && onManualClock) {
+                    backoff = log.newBackoff();
+                }
+                if (breaks % serverCount == 0 && !backoff.pause()) {
+                    throw Reply.failed(server, e).asException();
+                }
             }
-            close();
-            turn++;
-            if (Thread.interrupted()) {
-                throw new InterruptedException();
-            }
-            LogReader.giveUpOrPause(failure, attempts, servers.size(), backoff);
         }
         return Optional.empty();
     }
 
-    /** Gives the refusal, if there is one. */
-    private @Nullable Reply connect(URI server) throws IOException {
-        StreamConnection connection = reader.http.openExport(server.resolve(ticks.path()), ticks.longestSilence());
-        try {
-            if (connection.status() != 200) {
-                return Reply.of(server, connection.status(), connection.body().readAllBytes());
-            }
-            if (!ticks.believes(connection::text)) {
-                return LogReader.ofAnotherCluster(server);
-            }
-            ticks.readFrom(connection.body());
-            open = connection;
-            return null;
-        } finally {
-            if (open == null) {
-                connection.close();
-            }
-        }
-    }
-
-    private Optional<ShardTick> read() throws IOException {
-        Optional<ShardTick> tick = ticks.read();
-        if (tick.isEmpty()) {
-            close();
-        }
-        return tick;
-    }
-
     @Override
     public void close() {
-        if (open != null) {
-            open.close();
-            open = null;
-        }
+        ticks.close();
     }
 }

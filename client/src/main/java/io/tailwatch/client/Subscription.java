@@ -66,6 +66,7 @@ public final class Subscription implements AutoCloseable {
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long tickMillis;
     private long overdueAtMillis = Long.MAX_VALUE;
+    private long excusedUntilMillis = Long.MIN_VALUE;
     /** When a feed's second leg should have had its answer. */
     private long answerDueMillis = Long.MAX_VALUE;
 
@@ -192,7 +193,7 @@ public final class Subscription implements AutoCloseable {
             router.suspect(silent);
             lastFailure = Reply.problem(silent.url, ClientException.NO_REPLY, "its stream is silent", false);
             open(router.healthy(nextTick(), endpointsInUse()).orElseGet(() -> router.best(nextTick())), now);
-        } else if (now >= overdueAtMillis) {
+        } else if (now >= rivalDueMillis()) {
             // A cut-off server sends keep-alives until it notices, which takes longer than a deadline allows.
             overdueAtMillis = Long.MAX_VALUE;
             router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
@@ -205,8 +206,13 @@ public final class Subscription implements AutoCloseable {
                         .ifPresent(other -> legs.add(startLeg(other, router.http.credential(), now)));
             }
         }
-        long dueMillis = Math.min(overdueAtMillis, answerDueMillis);
+        long dueMillis = Math.min(rivalDueMillis(), answerDueMillis);
         return Math.min(newest().heardMillis + toleratedSilenceMillis(), dueMillis) - now;
+    }
+
+    /** A piece excuses an overdue event only until a keep-alive is missed. A server that dies between two pieces leaves little time. */
+    private long rivalDueMillis() {
+        return Math.max(overdueAtMillis, Math.min(excusedUntilMillis, newest().heardMillis + keepAliveMillis * 5 / 4));
     }
 
     /** A lone address may be a proxy that queues new streams, and each further leg lengthens its queue. */
@@ -443,7 +449,7 @@ public final class Subscription implements AutoCloseable {
 
     /** A server that sends a piece of the event is not cut off, and a second stream would only add to a slow tick's work. */
     synchronized void progressed(long receivedMillis) {
-        overdueAtMillis = Math.max(overdueAtMillis, receivedMillis + tickMillis / 2);
+        excusedUntilMillis = receivedMillis + tickMillis / 2;
     }
 
     synchronized void admitted(Leg leg) {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -107,5 +109,45 @@ class PiecesTest {
         }
         assertThat(events).containsExactly("0: [1]", "1: [1]", "2: [1, 2]");
         assertThat(rivals).hasValue(0);
+    }
+
+    /** Tick 2 is overdue at 25 s. The clock stops when one keep-alive has been missed, which is too soon to call the stream silent. */
+    @Test
+    void aServerThatDiesBetweenPiecesGetsARivalOnceAKeepAliveIsMissed() throws IOException {
+        AtomicLong millis = new AtomicLong();
+        AtomicReference<Thread> reader = new AtomicReference<>();
+        CountDownLatch secondEvent = new CountDownLatch(1);
+        CountDownLatch rival = new CountDownLatch(1);
+        try (FakeServer dying = new FakeServer((number, exchange) -> {
+                    write(exchange, piece(Kind.LAST, 0, 1));
+                    write(exchange, piece(Kind.LAST, 1, 1));
+                    write(exchange, piece(Kind.EARLY, 2, 2));
+                    secondEvent.await();
+                    Thread.sleep(300);
+                    millis.set(24_900 + 3_000);
+                    rival.await(20, TimeUnit.SECONDS);
+                    write(exchange, piece(Kind.LAST, 2, 1));
+                });
+                FakeServer other = new FakeServer((number, exchange) -> {
+                    rival.countDown();
+                    write(exchange, piece(Kind.LAST, 2, 1, 2));
+                });
+                TailwatchClient client = new TailwatchClient(options(dying, other)
+                        .withPatience(Duration.ofSeconds(2))
+                        .withClock(() -> Instant.ofEpochMilli(
+                                Thread.currentThread().equals(reader.get()) ? 24_900 : millis.get())))) {
+            client.subscribeToFeed("f", 0, 2, (event, received) -> {
+                        note(event);
+                        if (event.tick() == 1) {
+                            millis.set(24_900);
+                            reader.set(Thread.currentThread());
+                            secondEvent.countDown();
+                        }
+                    })
+                    .done()
+                    .join();
+        }
+        assertThat(events).containsExactly("0: [1]", "1: [1]", "2: [1, 2]");
+        assertThat(rival.getCount()).isZero();
     }
 }

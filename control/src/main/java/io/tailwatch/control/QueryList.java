@@ -10,21 +10,22 @@ import java.util.RandomAccess;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** Queries, with what delivery asks of each in every tick in one array. A query becomes an object only when it is read. Immutable. */
+/** Queries, with what delivery asks of each in every tick in arrays. A query becomes an object only when it is read. Immutable. */
 public final class QueryList extends AbstractList<StandingQuery> implements RandomAccess {
     private static final int ID = 0;
     private static final int FIRST_TICK = 1;
     private static final int LAST_TICK = 2;
-    /** Negative if the query has a name. */
     private static final int K = 3;
-
-    private static final int FIELDS = 4;
+    private static final int RIDER = 4;
+    private static final int FIELDS = 5;
 
     private final long[] rows;
+    private final QueryNames[] names;
     private final IntFunction<StandingQuery> whole;
 
     private QueryList(int size, IntFunction<StandingQuery> whole) {
         rows = new long[FIELDS * size];
+        names = new QueryNames[size];
         this.whole = whole;
     }
 
@@ -36,7 +37,7 @@ public final class QueryList extends AbstractList<StandingQuery> implements Rand
         for (int i = 0; i < queries.size(); i++) {
             StandingQuery standing = queries.get(i);
             Query query = standing.query();
-            list.set(i, query.id(), standing.firstTick(), standing.lastTick(), query.k(), query.names());
+            list.set(i, query.id(), standing.firstTick(), standing.lastTick(), query.k(), query.rider(), query.names());
         }
         return list;
     }
@@ -45,16 +46,18 @@ public final class QueryList extends AbstractList<StandingQuery> implements Rand
         QueryList list = new QueryList(count, i -> shown.apply(queries[i]));
         for (int i = 0; i < count; i++) {
             StoredQuery query = queries[i];
-            list.set(i, query.id(), query.firstTick(), query.lastTick(), query.k(), query.names());
+            list.set(i, query.id(), query.firstTick(), query.lastTick(), query.k(), query.rider(), query.names());
         }
         return list;
     }
 
-    private void set(int index, long id, long firstTick, long lastTick, int k, QueryNames names) {
+    private void set(int index, long id, long firstTick, long lastTick, int k, long rider, QueryNames itsNames) {
         rows[index * FIELDS + ID] = id;
         rows[index * FIELDS + FIRST_TICK] = firstTick;
         rows[index * FIELDS + LAST_TICK] = lastTick;
-        rows[index * FIELDS + K] = names.isEmpty() ? k : -k;
+        rows[index * FIELDS + K] = k;
+        rows[index * FIELDS + RIDER] = rider;
+        names[index] = itsNames;
     }
 
     @Override
@@ -80,10 +83,14 @@ public final class QueryList extends AbstractList<StandingQuery> implements Rand
     }
 
     public int k(int index) {
-        return Math.abs((int) rows[index * FIELDS + K]);
+        return (int) rows[index * FIELDS + K];
     }
 
-    public boolean hasNames(int index) {
-        return rows[index * FIELDS + K] < 0;
+    public long rider(int index) {
+        return rows[index * FIELDS + RIDER];
+    }
+
+    public QueryNames names(int index) {
+        return names[index];
     }
 }

@@ -10,6 +10,9 @@ import java.util.stream.Stream;
  * @param plans oldest first, and never empty
  */
 public record Team(int id, List<MapPlan> plans) {
+    /** On servers of one core a new team keeps up after seven. */
+    private static final int FOUNDING_TICKS = 10;
+
     /** The plan in force at a tick. The oldest one kept also stands for all ticks before it. */
     public MapPlan planFor(long tick) {
         int index = plans.size() - 1;
@@ -35,6 +38,11 @@ public record Team(int id, List<MapPlan> plans) {
 
     public boolean hasBegunBy(long tick) {
         return !plans.getFirst().founds() || plans.getFirst().fromTick() <= tick;
+    }
+
+    /** Whether it has been planned, and is still loading its paths or searching its queries for the first time. */
+    public boolean isBeingFoundedAt(long tick) {
+        return !hasBegunBy(tick - FOUNDING_TICKS);
     }
 
     boolean hasEndedBy(long tick) {

@@ -14,7 +14,13 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** One addition, replacement or end that is ordered by the version that it names, or else by the {@link FirstQueryRule}. */
+/**
+ * One addition, replacement or end that is ordered by the version that it names, or else by the {@link FirstQueryRule}.
+ *
+ * <p>To note a change turns away those that name an older version. A plain request may be a late copy, so it notes one
+ * only if it alters a query, is a first end, or confirms that a query stands. No later query is within its reach, so none
+ * can undo it. See journal/bugs/queries/late-copy-turns-away-the-next-change.md.
+ */
 final class VersionedChange {
     /** In earlier releases' entries, a query that has run out holds its id for this long. */
     private static final int FORMERLY_HELD_TICKS = 105;
@@ -136,8 +142,13 @@ final class VersionedChange {
             ticks[2 * i + 1] = stored.lastTick();
             addedVersions[i] = stored.addedVersion();
         }
-        draft.noteChanges(wanted.stream().mapToLong(Query::id), since);
+        draft.noteChanges(wanted.stream().mapToLong(Query::id).filter(id -> !isPlain || isNewOrStands(id)), since);
         return CommandReply.added(draft.version, ticks, addedVersions);
+    }
+
+    private boolean isNewOrStands(long id) {
+        StoredQuery query = Objects.requireNonNull(draft.queries.newest(id));
+        return query.addedVersion() == draft.version || query.standsAfter(draft.fixedThrough());
     }
 
     CommandReply replace(long addedVersion, Command.AddQueries command) {
@@ -195,10 +206,12 @@ final class VersionedChange {
 
     /**
      * Time alone may end the conflict before a delayed copy comes. The copies of a request that has been overtaken are shut out
-     * already, and a note would turn away the next change.
+     * already, and no note holds back those of a plain one. It would only turn away the next change.
      */
     private void noteConflict(List<Query> refused, Command.AddQueries command) {
-        if (!command.knowsStaleCopies() || !refused.stream().allMatch(query -> draft.changedSince(query.id(), since))) {
+        boolean isOvertaken =
+                command.knowsStaleCopies() && refused.stream().allMatch(query -> draft.changedSince(query.id(), since));
+        if (!isPlain && !isOvertaken) {
             draft.noteChange(RecentChanges.keyOfRefusal(refused.getFirst().id()), since);
         }
     }
@@ -251,14 +264,18 @@ final class VersionedChange {
                 throw overtaken("query " + id);
             }
             draft.end(query, tickBefore(command.afterTick()));
+            draft.noteChange(id, since);
         } else if (!draft.changedSince(id, since)) {
-            if (draft.row(id) == null) {
+            boolean isUnused = draft.row(id) == null;
+            if (isUnused) {
                 Admission.requireRoomForRow(draft, id, command.limit());
             }
             draft.noteEnd(id, command.name());
+            // The request that adds the query that is meant may still be on its way.
+            if (isUnused || !isPlain) {
+                draft.noteChange(id, since);
+            }
         }
-        // Also if there is no such query, since the request that adds it may still be on its way.
-        draft.noteChange(id, since);
         if (query == null) {
             if (command.noted()) {
                 draft.noteChange(RecentChanges.keyOfEnd(id), since);
@@ -303,14 +320,18 @@ final class VersionedChange {
         if (isPlain) {
             FirstQueryRule.checkEnd(draft, command.feed(), ending);
         }
+        if (!isPlain || !draft.rows.feeds().of(command.feed()).wasEnded()) {
+            draft.noteChange(
+                    command.noted()
+                            ? RecentChanges.keyOfEnd(command.feed())
+                            : RecentChanges.formerKeyOf(command.feed()),
+                    since);
+        }
         if (draft.rows.areKept()) {
             FeedTable feeds = draft.rows.feeds();
             draft.rows = draft.rows.with(
                     feeds.with(feeds.of(command.feed()).ending(named, draft.rows.now(), draft.version)));
         }
-        draft.noteChange(
-                command.noted() ? RecentChanges.keyOfEnd(command.feed()) : RecentChanges.formerKeyOf(command.feed()),
-                since);
         long tick = tickBefore(command.afterTick());
         for (StoredQuery query : ending) {
             draft.end(query, tick);

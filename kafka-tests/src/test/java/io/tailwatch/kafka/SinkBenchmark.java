@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * How many positions a second the sink saves from JSON with UUIDs. It drains a full topic into a cluster whose ticks stay open
- * meanwhile. docs/kafka.md has the command, to which {@code -Dtasks}, {@code -Dservers}, {@code -Ddevices}, {@code -Dticks} and {@code -Dedges} may be added.
+ * meanwhile. journal/kafka-without-state.md has the command, to which {@code -Dtasks}, {@code -Dservers}, {@code -Ddevices}, {@code -Dticks} and {@code -Dedges} may be added.
  */
 final class SinkBenchmark {
     private static final int SERVERS = Integer.getInteger("servers", 3);

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
 
-    private final @Nullable Duration maxAge;
-    private final long holdMillis;
+    private final Placement placement;
     private final Position.Reader reader;
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
@@ -35,14 +34,13 @@ final class PositionsIntake implements Intake {
     private long sentNanos = System.nanoTime();
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
-        maxAge = PositionsSink.maxAge(settings);
-        holdMillis = settings.getLong(PositionsSink.HOLD_MS);
+        placement = Placement.of(settings);
         reader = new Position.Reader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
         time = new ClusterTime(settings);
-        shipments = new Shipments(client, tally, maxAge, holdMillis);
+        shipments = new Shipments(client, tally, placement.maxAge(), placement.holdMillis());
         replayBacklog = new ReplayBacklog(context::offset, tally);
         skipper = new BacklogSkipper(ends, replayBacklog, shipments::timelySurplus);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
@@ -71,8 +69,9 @@ final class PositionsIntake implements Intake {
         Schedule schedule = reading.schedule();
         Collection<SinkRecord> newest = readAll(records, schedule, now, nanos);
         work();
-        // No position from before the oldest open tick can be saved.
-        Duration ofUse = Duration.ofMillis(now - (schedule.lastClosedAt(now) + 1) * schedule.tickMillis());
+        // No position from before the oldest open tick can be saved, unless it is held until then.
+        Duration ofUse = Duration.ofMillis(
+                now - (schedule.lastClosedAt(now) + 1) * schedule.tickMillis() + placement.holdMillis());
         newest.forEach(last -> skipper.skipIfBehind(last, nanos, ofUse, Duration.ofMillis(schedule.tickMillis())));
         replayBacklog.steer(
                 schedule,
@@ -91,33 +90,23 @@ final class PositionsIntake implements Intake {
             }
             Position position = kind == ReplayBacklog.Kind.SEEN ? null : read(record, schedule);
             if (position != null) {
-                long tick = tickOf(position, schedule);
+                long tick = placement.tickOf(position, schedule);
                 Origin origin = switch (kind) {
                     case OWED -> Origin.OWED;
                     case PASSED_OVER -> Origin.PASSED_OVER;
                     default -> skipper.originOf(record, nanos, now - schedule.closeMillis(tick));
                 };
-                shipments.add(tick, position, origin);
+                shipments.add(tick, position, origin, placement.yields(position, schedule));
             }
         }
         return newest.values();
-    }
-
-    /** It goes by the record alone and never by a clock, so that every delivery names the same tick. */
-    private long tickOf(Position position, Schedule schedule) {
-        Long written = position.record().timestamp();
-        return schedule.tickAt(
-                maxAge == null || holdMillis > 0 || written == null
-                        ? position.millis() + holdMillis
-                        : Math.max(written, position.millis()));
     }
 
     private @Nullable Position read(SinkRecord record, Schedule schedule) {
         try {
             Position position = reader.read(record);
             // Not left to the cluster, since a batch of edges has no times.
-            if (maxAge == null
-                    || schedule.allowsAge(tickOf(position, schedule), position.millis(), maxAge.toMillis())) {
+            if (!placement.isTooOld(position, schedule)) {
                 return position;
             }
             tally.refuse(

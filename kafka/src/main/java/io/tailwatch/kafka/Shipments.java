@@ -55,6 +55,9 @@ final class Shipments {
     /** Between the repeats of a batch that a proxy has turned away. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
 
+    /** A tick's first position of a vehicle is saved, so one that yields is sent only so long before the close. */
+    private static final long YIELDING_LEAD_MILLIS = 300;
+
     enum Origin {
         NEW,
         /** New too, but no task could have saved it. */
@@ -66,7 +69,13 @@ final class Shipments {
     }
 
     /** @param inDoubt whether an earlier batch may have saved them */
-    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {
+    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt, boolean yields) {
+        boolean waitsForNewer(Schedule schedule, long nowMillis) {
+            return yields
+                    && isOpen(schedule, nowMillis)
+                    && nowMillis < schedule.closeMillis(tick) - YIELDING_LEAD_MILLIS;
+        }
+
         boolean isOpen(Schedule schedule, long nowMillis) {
             return tick > schedule.lastClosedAt(nowMillis)
                     && tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
@@ -111,7 +120,11 @@ final class Shipments {
     }
 
     void add(long tick, Position position, Origin origin) {
-        add(new Kind(tick, position.coordinates() != null, origin, origin == Origin.OWED), position);
+        add(tick, position, origin, false);
+    }
+
+    void add(long tick, Position position, Origin origin, boolean yields) {
+        add(new Kind(tick, position.coordinates() != null, origin, origin == Origin.OWED, yields), position);
     }
 
     private void add(Kind kind, Position position) {
@@ -130,7 +143,7 @@ final class Shipments {
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            if (kind.opensWithin(holdMillis, schedule, nowMillis)) {
+            if (kind.opensWithin(holdMillis, schedule, nowMillis) || kind.waitsForNewer(schedule, nowMillis)) {
                 heldCount += entry.getValue().size();
             } else if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
                 List<Position> all = newestFirst(entry.getValue());
@@ -407,7 +420,12 @@ final class Shipments {
                 } else if (done) {
                     // The client had no room or thread for it.
                     add(
-                            new Kind(kind.tick, kind.coordinates, kind.origin, inDoubt || outcome == Outcome.UNKNOWN),
+                            new Kind(
+                                    kind.tick,
+                                    kind.coordinates,
+                                    kind.origin,
+                                    inDoubt || outcome == Outcome.UNKNOWN,
+                                    kind.yields),
                             open.get(i));
                 } else {
                     indexes[left.size()] = indexes[i];

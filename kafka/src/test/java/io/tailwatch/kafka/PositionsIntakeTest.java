@@ -70,14 +70,25 @@ class PositionsIntakeTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {PositionsSink.MAX_AGE_MS, PositionsSink.CARRY_MS})
-    void withAGreatestAgeEveryDeliveryNamesTheTickOfKafkasTimestamp(String setting) throws InterruptedException {
+    @Test
+    void carryingSavesATimelyPositionInItsOwnTickAndALateOneInTheOldestOpen() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "6000"))) {
+            write(worker, 1, OLDEST_OPEN);
+            write(worker, 2, OLDEST_OPEN - 3);
+            write(worker, 3, OLDEST_OPEN - 7);
+            worker.drain();
+            assertThat(cluster.saved).containsExactlyInAnyOrder(List.of(1L, OLDEST_OPEN), List.of(2L, OLDEST_OPEN));
+            assertThat(worker.refusals).isEqualTo(Map.of("3", "late"));
+        }
+    }
+
+    @Test
+    void withAGreatestAgeAndNoHoldEveryDeliveryNamesTheTickOfKafkasTimestamp() throws InterruptedException {
         long running = NOW / 1000;
         for (long later : new long[] {0, 1000}) {
             cluster.clock = () -> NOW + later;
             cluster.batches.clear();
-            try (StubWorker worker = worker(Map.of(setting, "6000"))) {
+            try (StubWorker worker = worker(Map.of(PositionsSink.MAX_AGE_MS, "6000", PositionsSink.HOLD_MS, "0"))) {
                 write(worker, 1, running - 6);
                 write(worker, 2, running - 7);
                 write(worker, 3, running + 1);
@@ -86,6 +97,38 @@ class PositionsIntakeTest {
                 assertThat(cluster.saved).containsExactlyInAnyOrder(List.of(1L, running), List.of(3L, running + 1));
                 assertThat(worker.refusals).isEqualTo(Map.of("2", "late"));
             }
+        }
+    }
+
+    @Test
+    void withAGreatestAgeEveryDeliveryNamesTheTickOfTheHoldOrALaterOneOfKafkasTimestamp() throws InterruptedException {
+        long running = NOW / 1000;
+        for (long later : new long[] {0, 1000}) {
+            cluster.clock = () -> NOW + later;
+            try (StubWorker worker = worker(Map.of(PositionsSink.MAX_AGE_MS, "6000"))) {
+                for (long age : new long[] {2, 3, 6, 7}) {
+                    write(worker, 1, running - age);
+                }
+                worker.drain();
+                assertThat(cluster.saved)
+                        .containsExactlyInAnyOrder(
+                                List.of(1L, running + 2), List.of(1L, running + 1), List.of(1L, running));
+                assertThat(worker.refusals).isEqualTo(Map.of("1", "late"));
+            }
+        }
+    }
+
+    @Test
+    void aBacklogThatTheHoldStillHasTimeForIsReadInOrder() throws InterruptedException {
+        int records = 2 * BacklogSkipper.LEAST_PASSED;
+        try (StubWorker worker = worker(Map.of(PositionsSink.HOLD_MS, "30000"))) {
+            for (int device = 0; device < records; device++) {
+                write(worker, device, OLDEST_OPEN - 28);
+            }
+            // By then they are older than any open tick.
+            Thread.sleep(2000);
+            worker.runUntil(() -> cluster.saved.size() == records);
+            assertThat(worker.farthestSeek).isLessThan(BacklogSkipper.LEAST_PASSED);
         }
     }
 

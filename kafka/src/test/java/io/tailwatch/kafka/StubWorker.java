@@ -33,6 +33,8 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
     /** Each dead letter's reason, by its record's key. */
     final Map<String, String> refusals = new ConcurrentHashMap<>();
 
+    long farthestSeek;
+
     private final Map<TopicPartition, Long> next = new ConcurrentHashMap<>();
     private final Map<TopicPartition, Long> seeks = new HashMap<>();
     private final Function<StubWorker, Intake> newIntake;
@@ -158,6 +160,7 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
     public void offset(TopicPartition partition, long offset) {
         assertThat(next).containsKey(partition);
         seeks.put(partition, offset);
+        farthestSeek = Math.max(farthestSeek, offset);
     }
 
     @Override

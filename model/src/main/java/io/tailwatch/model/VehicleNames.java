@@ -136,7 +136,7 @@ public final class VehicleNames {
             if (length > utf8.length - end) {
                 utf8 = Arrays.copyOf(utf8, Math.addExact(end + length, end));
             }
-            System.arraycopy(source, from, utf8, end, length);
+            Bytes.copy(source, from, utf8, end, length);
             while (size < index) {
                 starts[++size] = end;
             }

@@ -290,6 +290,38 @@ class SickServerTest {
         });
     }
 
+    @Test
+    void theSlowestServerGivesUpItsRegionBesideAnotherSlowOne() {
+        assertThat(theSlowestGivesUpItsRegionBeside(1)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/failover/slowest-server-keeps-its-region.md",
+            withExceptions = AssertionError.class)
+    void theSlowestServerGivesUpItsRegionBesideTwoSlowOnes() {
+        assertThat(theSlowestGivesUpItsRegionBeside(2)).isTrue();
+    }
+
+    private boolean theSlowestGivesUpItsRegionBeside(int slowServers) {
+        boolean[] givesUp = {false};
+        var _ = ticksLost(1, 10, (crew, injector) -> {
+            crew.world.run(12_000);
+            SimulatedServer slowest = crew.cluster.server(4);
+            injector.inject(Fault.SLOW_CORES, slowest, 21_000);
+            slowest.host.coreShare = 0.005;
+            crew.world.run(6000);
+            for (int server = 0; server < slowServers; server++) {
+                injector.inject(Fault.SLOW_CORES, crew.cluster.server(server), 15_000);
+                crew.cluster.server(server).host.coreShare = 0.02;
+            }
+            crew.world.run(14_000);
+            givesUp[0] = Drain.of(slowest.running().liveness(), 4).givesUp(Drain.Work.REGION);
+            crew.world.run(20_000);
+        });
+        return givesUp[0];
+    }
+
     /** The limit is the fault test's. */
     @Test
     @ExpectedToFail(

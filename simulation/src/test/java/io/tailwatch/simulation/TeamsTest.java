@@ -127,6 +127,33 @@ class TeamsTest {
                 .noneMatch(event -> event.data().contains("incomplete"));
     }
 
+    /** At this load the teams only just form. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aSuddenLoadCostsTeamsNoMoreTicksThanOneTeam(int times) {
+        assertThat(ticksLostToASurge(2, times)).isLessThanOrEqualTo(ticksLostToASurge(1, times));
+    }
+
+    private static long ticksLostToASurge(int teams, int times) {
+        int load = 40;
+        AtomicLong from = new AtomicLong();
+        Scenario.WithTeams script = (crew, injector) -> {
+            crew.world.run(5000);
+            injector.overload(load, 70_000);
+            crew.world.run(70_001);
+            assertThat(teams(crew)).hasSize(teams);
+            from.set(crew.tick() - 2);
+            injector.overload(times * load, 25_000);
+            crew.world.run(25_000);
+        };
+        Scenario scenario = new Scenario(times, 5, 3, 12, false, 40, script);
+        return Simulation.pass(teams == 1 ? scenario.asOneTeam() : scenario).all(Event.Received.class).stream()
+                .filter(event -> event.id() >= from.get() && event.data().contains("incomplete"))
+                .map(Event.Received::id)
+                .distinct()
+                .count();
+    }
+
     @Test
     void overloadedTeamsMergeAndWaitLongerEachTime() {
         pass(2, 4, 2, 0, (crew, injector) -> {

@@ -38,6 +38,9 @@ final class TeamPlanner {
     /** A merge loads nothing, so in haste it needs only the time to reach every server. Otherwise the pauses first warm its queries. */
     private static final int MERGE_LEAD_TICKS = 2;
 
+    /** Beyond any map's lead. A new team fetches every path and warms every query, so it needs all the pauses that it may use. */
+    private static final int FOUNDING_LEAD_TICKS = 2;
+
     private final Liveness liveness;
     private final TickClock clock;
     private final Fitness fitness;
@@ -235,8 +238,8 @@ final class TeamPlanner {
         int id = state.teams().unusedId();
         planners.remove(id);
         List<CostProfile> profiles = planner(teams.getFirst().id()).profiles(teams.getFirst());
-        return planned(
-                state, () -> new MapPlan(Cadence.firstTick(tick), TeamMaps.first(servers, profiles), id, true, null));
+        long fromTick = Cadence.firstTick(tick + FOUNDING_LEAD_TICKS);
+        return planned(state, () -> new MapPlan(fromTick, TeamMaps.first(servers, profiles), id, true, null));
     }
 
     private static Optional<Making> planned(ClusterState state, Supplier<MapPlan> drawing) {

@@ -122,7 +122,14 @@ final class SteeredCluster {
 
     /** Each region reports its cost, in a hundred pieces at the start of its first range. */
     void reportCosts(IntUnaryOperator millisOfServer) {
-        RegionMap map = clusterState().latestPlan().orElseThrow().map();
+        clusterState()
+                .teams()
+                .staying()
+                .forEach(team -> reportCosts(team.latest().map(), millisOfServer));
+        advance(100);
+    }
+
+    private void reportCosts(RegionMap map, IntUnaryOperator millisOfServer) {
         for (int server : map.servers()) {
             long first = map.boundsOf(server).getFirst().key() + 1;
             List<CostProfile.Piece> pieces = IntStream.range(0, 100)
@@ -132,7 +139,6 @@ final class SteeredCluster {
             CostProfile profile = new CostProfile(closedTick(), pieces, 0);
             var _ = network.ends.get(server).call(0, Topic.REGION_REPORT, profile.encode(), Duration.ofSeconds(1));
         }
-        advance(100);
     }
 
     void reportNoPathsFor(int ticks) {

@@ -275,6 +275,19 @@ class SteeringTest {
         assertThat(latest().fromTick()).isEqualTo(cluster.closedTick());
     }
 
+    @ParameterizedTest
+    @CsvSource({"3010", "3040", "3070"})
+    void aLeaderThatRestsStillMeetsADrainAndTheNextTickAtOnce(int millis) {
+        cluster.advance(millis);
+        cluster.advance(1010 - millis % 1000);
+        assertThat(cluster.clusterState().fixedThrough()).isEqualTo(Schedule.WALL.tickAt(cluster.nowMillis()));
+
+        cluster.advance(millis);
+        new Drain(Drain.Cause.SLOW_LINK, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        cluster.advance(20);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+    }
+
     @Test
     void aServerWithASlowDiskLosesItsRegionByAPlannedMove() {
         cluster.advance(3000);

@@ -3,6 +3,7 @@ package io.tailwatch.control.steering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.transport.Drain;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,6 +83,26 @@ class TeamRuleTest {
         hasWork = true;
         run(14, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whileATeamIsFoundedTheOtherIsBalancedOnlyIfOverloaded(boolean overloaded) {
+        while (cluster.clusterState().teams().staying().size() < 2) {
+            run(1, () -> 100);
+        }
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, overloaded && server == 0);
+        assertThat(balancesTheFirstTeamWithin(12)).isEqualTo(overloaded);
+        assertThat(balancesTheFirstTeamWithin(12)).isTrue();
+    }
+
+    private boolean balancesTheFirstTeamWithin(int ticks) {
+        MapPlan before = cluster.clusterState().teams().staying().getFirst().latest();
+        for (int tick = 0; tick < ticks; tick++) {
+            cluster.reportCosts(server -> server == 0 ? 600 : 100);
+            run(1, () -> 100);
+        }
+        return !cluster.clusterState().teams().staying().getFirst().latest().equals(before);
     }
 
     @Test

@@ -110,6 +110,7 @@ class TrailSearchTest {
         void advanceWithRider() {
             advance();
             System.arraycopy(trail, 1, trail, 0, trail.length - 1);
+            trail[trail.length - 1] = anyPoint(graph, random);
         }
 
         Watch watch() {
@@ -125,7 +126,7 @@ class TrailSearchTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/results/long-search-never-finishes.md", withExceptions = AssertionError.class)
     void oneThatNeedsLongerThanAKeyServesFinishesToo() {
-        assertFinishes(new JumpingFleet(40_000), 20, 12);
+        assertFinishes(new JumpingFleet(40_000), 20, 40);
     }
 
     private static void assertFinishes(JumpingFleet fleet, int neededTicks, int withinTicks) {

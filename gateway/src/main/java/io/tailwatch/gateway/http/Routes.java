@@ -20,6 +20,7 @@ import io.tailwatch.gateway.http.queries.QueryListing;
 import io.tailwatch.gateway.http.queries.QueryRoutes;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Parameters;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -89,7 +90,7 @@ final class Routes {
     Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
         Router router = router(eventLoop, maxStreams);
         return request -> {
-            request.response().putHeader("Cache-Control", "no-store");
+            request.response().putHeader(Headers.CACHE_CONTROL, Headers.NO_STORE);
             if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
                 // A pool that connects anew reaches another server, since this one is not ready.
                 request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");

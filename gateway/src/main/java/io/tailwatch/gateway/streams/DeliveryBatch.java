@@ -241,8 +241,7 @@ final class DeliveryBatch {
 
     private EventDraft draft(PackedEvent event, Order.Share share, Order.Line line) {
         TickNames tick = resultsOf(line).hasNames() ? tickNames.computeIfAbsent(line.tick(), names::at) : null;
-        return new EventDraft(
-                event, List.copyOf(line.named()), tick, share.kind().namesVehicles());
+        return new EventDraft(event, line.named(), tick, share.kind().namesVehicles());
     }
 
     /** On a worker. The drafts are those of each load's lines in turn. */

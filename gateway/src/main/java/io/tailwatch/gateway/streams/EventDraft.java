@@ -3,11 +3,9 @@ package io.tailwatch.gateway.streams;
 import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Names;
-import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ResultNames;
-import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.EventNames;
 import io.tailwatch.model.wire.PackedEvent;
@@ -31,8 +29,7 @@ final class EventDraft {
 
     private final PackedEvent event;
 
-    /** One for each result, or none if no query has a name. */
-    private final List<StandingQuery> queries;
+    private final NamedQueries queries;
 
     /** Of the matches, then for each result of the vehicles that its query names. Null if no vehicle has a name. */
     private final @Nullable FoundNames names;
@@ -41,7 +38,7 @@ final class EventDraft {
     private final Prefetch prefetch = new Prefetch();
 
     /** @param tick null if no vehicle has a name in it */
-    EventDraft(PackedEvent event, List<StandingQuery> queries, @Nullable TickNames tick, boolean namesVehicles) {
+    EventDraft(PackedEvent event, NamedQueries queries, @Nullable TickNames tick, boolean namesVehicles) {
         this.event = event;
         this.queries = queries;
         hasNames = tick != null;
@@ -55,7 +52,7 @@ final class EventDraft {
     private QueryNames[] fetchQueryNames(boolean withTexts) {
         QueryNames[] all = new QueryNames[queries.size()];
         for (int i = 0; i < all.length; i++) {
-            all[i] = queries.get(i).query().names();
+            all[i] = queries.names(i);
         }
         String[] texts = new String[2 * all.length];
         for (int i = 0; i < all.length; i++) {
@@ -75,23 +72,23 @@ final class EventDraft {
         all.addElements(0, vehicles);
         var _ = fetchQueryNames(false);
         for (int result = 0; result < queries.size(); result++) {
-            Query query = queries.get(result).query();
-            if (checksRider(result, query)) {
-                all.add(query.rider());
+            QueryNames stated = queries.names(result);
+            if (checksRider(result, stated)) {
+                all.add(queries.rider(result));
             }
-            if (checksExcluded(result, query)) {
-                all.addAll(query.exclude());
+            if (checksExcluded(result, stated)) {
+                all.addAll(queries.excluded(result));
             }
         }
         return all.size() == all.elements().length ? all.elements() : all.toLongArray();
     }
 
-    private boolean checksRider(int result, Query query) {
-        return hasNames && query.names().rider() != null && event.hasRider(result);
+    private boolean checksRider(int result, QueryNames stated) {
+        return hasNames && stated.rider() != null && event.hasRider(result);
     }
 
-    private boolean checksExcluded(int result, Query query) {
-        return hasNames && !query.names().exclude().isEmpty() && event.hasRider(result);
+    private boolean checksExcluded(int result, QueryNames stated) {
+        return hasNames && !stated.exclude().isEmpty() && event.hasRider(result);
     }
 
     long tick() {
@@ -146,18 +143,22 @@ final class EventDraft {
         }
         prefetch.keep(words);
         for (int result = 0, at = 0; result < queries.size(); result++) {
-            Query query = queries.get(result).query();
-            if (checksRider(result, query)) {
+            QueryNames stated = queries.names(result);
+            if (checksRider(result, stated)) {
                 byte[] holder = holders.get(at++);
                 if (holder == null) {
                     incomplete.set(result);
-                } else if (isAnother(holder, query.names().rider())) {
+                } else if (isAnother(holder, stated.rider())) {
                     ofAnother.set(result);
                 }
             }
-            for (int i = checksExcluded(result, query) ? query.exclude().size() : 0; i > 0; i--) {
+            for (int i = checksExcluded(result, stated)
+                            ? queries.excluded(result).size()
+                            : 0;
+                    i > 0;
+                    i--) {
                 byte[] holder = holders.get(at++);
-                if (holder == null || isWronglyExcluded(holder, query.names().exclude())) {
+                if (holder == null || isWronglyExcluded(holder, stated.exclude())) {
                     incomplete.set(result);
                 }
             }

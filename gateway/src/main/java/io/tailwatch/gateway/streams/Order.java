@@ -4,7 +4,6 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryList;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.region.results.WantedQueries;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -35,12 +34,11 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     /**
      * The queries of one event.
      *
-     * @param named one for each place, or none if no query has a name. Each is made when it is read, or the garbage collector would copy them.
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
-    record Line(long tick, List<StandingQuery> named, int[] places, List<Long> started, int weight, boolean partial) {}
+    record Line(long tick, NamedQueries named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
@@ -134,32 +132,15 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     private static Line line(
             QueryList candidates, int[] event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
         long[] ids = new long[event.length];
-        boolean hasNames = false;
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
         for (int i = 0; i < ids.length; i++) {
             ids[i] = candidates.id(event[i]);
-            hasNames |= candidates.hasNames(event[i]);
             weight += weight(candidates.k(event[i]));
             if (allStart || candidates.firstTick(event[i]) == tick) {
                 started.add(ids[i]);
             }
         }
-        return new Line(
-                tick, hasNames ? viewOf(candidates, event) : List.of(), queries.addAll(ids), started, weight, partial);
-    }
-
-    static List<StandingQuery> viewOf(List<StandingQuery> queries, int[] indexes) {
-        return new AbstractList<>() {
-            @Override
-            public StandingQuery get(int index) {
-                return queries.get(indexes[index]);
-            }
-
-            @Override
-            public int size() {
-                return indexes.length;
-            }
-        };
+        return new Line(tick, NamedQueries.of(candidates, event), queries.addAll(ids), started, weight, partial);
     }
 }

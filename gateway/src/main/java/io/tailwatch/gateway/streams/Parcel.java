@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.StandingQuery;
 import io.tailwatch.region.results.TickResults;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -52,8 +51,7 @@ final class Parcel {
         for (int i = 0; i < places.length; i++) {
             places[i] = line.places()[indexes.getInt(i)];
         }
-        List<StandingQuery> named =
-                line.named().isEmpty() ? List.of() : Order.viewOf(line.named(), indexes.toIntArray());
+        NamedQueries named = line.named().only(indexes.toIntArray());
         int weight = (int) ((long) line.weight() * places.length / line.places().length);
         return new Order.Line(line.tick(), named, places, started, weight, line.partial());
     }

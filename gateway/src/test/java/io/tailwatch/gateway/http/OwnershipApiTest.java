@@ -92,6 +92,15 @@ class OwnershipApiTest {
         assertThat(reasonOf(post(989, 17))).isNotEqualTo("expired");
     }
 
+    /** Tick 1000 is still open at the old cluster, so none of its positions has been copied. */
+    @Test
+    void aSuccessorGivesNoPathBeforeItHasTheOldClustersLastTick() {
+        cluster.book.tenure = STANDBY.copying("old", 999, 900, true, null).succeeding(1001);
+        cluster.now = Schedule.WALL.closeMillis(1000) - 1;
+
+        assertThat(api.get("/v1/vehicles/5/path").status()).isEqualTo(503);
+    }
+
     @Test
     void aStandbyAnswersNoClient() {
         cluster.book.tenure = STANDBY.copying("old", 1000, 900, true, null);

@@ -1,5 +1,6 @@
 package io.tailwatch.model.wire;
 
+import io.tailwatch.model.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -105,7 +106,7 @@ public final class ByteWriter {
 
     public ByteWriter raw(byte[] source, int from, int length) {
         reserve(length);
-        System.arraycopy(source, from, bytes, size, length);
+        Bytes.copy(source, from, bytes, size, length);
         size += length;
         return this;
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.paths.store;
 
+import io.tailwatch.model.Bytes;
 import io.tailwatch.model.VehicleNames;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -49,7 +50,7 @@ final class NameArena {
             pages[pageCount++] = new byte[PAGE_BYTES];
         }
         LENGTHS.set(page(address), start(address) - Character.BYTES, (char) length);
-        System.arraycopy(utf8, from, page(address), start(address), length);
+        Bytes.copy(utf8, from, page(address), start(address), length);
         return address;
     }
 

@@ -49,6 +49,10 @@ final class NameTable {
     /** By vehicle, the newest stray's tick that has its name. */
     private final Long2LongOpenHashMap strayTicks = new Long2LongOpenHashMap();
 
+    /** Keeps the compiler from dropping the reads that make it. */
+    @SuppressWarnings("UnusedVariable")
+    private int fetched;
+
     private long logIndex;
     private long retainedFrom;
     private long newestTick = -1;
@@ -117,12 +121,27 @@ final class NameTable {
                 (_, known) -> known == null
                         ? new int[holders.length]
                         : known.length < slotLimit ? Arrays.copyOf(known, holders.length) : known);
-        for (int i = 0; i < count; i++) {
+        int named = Math.min(count, written.size());
+        fetchHolders(slots, named);
+        for (int i = 0; i < named; i++) {
             int slot = slots[i];
             if (written.has(i) && ofSpan[slot] == NONE) {
                 ofSpan[slot] = arena.isAt(holders[slot], written, i) ? holders[slot] : arena.add(written, i);
             }
         }
+    }
+
+    /** Brings their names into the cache, in loops whose misses overlap. */
+    private void fetchHolders(int[] slots, int count) {
+        int[] addresses = new int[count];
+        for (int i = 0; i < count; i++) {
+            addresses[i] = holders[slots[i]];
+        }
+        int lengths = 0;
+        for (int address : addresses) {
+            lengths += address == NONE ? 0 : arena.length(address);
+        }
+        fetched = lengths;
     }
 
     void forgetSpansBefore(long tick) {
@@ -145,47 +164,69 @@ final class NameTable {
         int usualFrom = usualFrom(slots, count, names.hasSpanName(), ofSpan);
         for (int i = 0; i < usualFrom; i++) {
             int slot = slots[i];
-            int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
-            boolean added = false;
-            if (names.refersToSpan(i)) {
-                if (name == NONE) {
-                    throw new IllegalStateException("this replica lacks a name that the log's writer had");
-                }
-            } else if (!names.written().has(i)) {
-                outcomes[i] = into.store(slot, points[i]);
-                continue;
-            } else if (arena.isAt(holders[slot], names.written(), i)) {
-                name = holders[slot];
-            } else if (!arena.isAt(name, names.written(), i)) {
-                name = arena.add(names.written(), i);
-                added = true;
-            }
-            boolean held = isHeld(slot);
-            if ((held && !arena.areEqual(holders[slot], name))
-                    || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], name))) {
-                refuse(vehicles.vehicles()[slot], arena.text(name), logIndex);
-                outcomes[i] = PositionTable.NAME_TAKEN;
-            } else {
-                outcomes[i] = into.store(slot, points[i]);
-            }
-            if (outcomes[i] == PositionTable.NAME_TAKEN || outcomes[i] == CONFLICT) {
-                if (added) {
-                    arena.removeLast(name);
-                }
-            } else if (held) {
-                lastTicks[slot] = Math.max(lastTicks[slot], tick);
-                newestTick = Math.max(newestTick, tick);
-            } else {
-                hold(slot, name, tick, sealed);
-            }
+            outcomes[i] = names.refersToSpan(i) || names.written().has(i)
+                    ? storeNamed(tick, sealed, into, vehicles, slot, points[i], names, i, ofSpan)
+                    : into.store(slot, points[i]);
         }
         into.store(slots, points, usualFrom, count, outcomes);
-        for (int i = usualFrom; i < count; i++) {
+        renew(tick, slots, usualFrom, count, outcomes);
+    }
+
+    /** Apart from its loop, which is entered too seldom to be compiled soon. */
+    private byte storeNamed(
+            long tick,
+            long sealed,
+            OpenTick into,
+            VehicleSlots vehicles,
+            int slot,
+            long point,
+            LoggedNames names,
+            int index,
+            int[] ofSpan) {
+        int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
+        boolean added = false;
+        if (names.refersToSpan(index)) {
+            if (name == NONE) {
+                throw new IllegalStateException("this replica lacks a name that the log's writer had");
+            }
+        } else if (arena.isAt(holders[slot], names.written(), index)) {
+            name = holders[slot];
+        } else if (!arena.isAt(name, names.written(), index)) {
+            name = arena.add(names.written(), index);
+            added = true;
+        }
+        boolean held = isHeld(slot);
+        byte outcome;
+        if ((held && !arena.areEqual(holders[slot], name))
+                || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], name))) {
+            refuse(vehicles.vehicles()[slot], arena.text(name), logIndex);
+            outcome = PositionTable.NAME_TAKEN;
+        } else {
+            outcome = into.store(slot, point);
+        }
+        if (outcome == PositionTable.NAME_TAKEN || outcome == CONFLICT) {
+            if (added) {
+                arena.removeLast(name);
+            }
+        } else if (held) {
+            renew(slot, tick);
+        } else {
+            hold(slot, name, tick, sealed);
+        }
+        return outcome;
+    }
+
+    private void renew(long tick, int[] slots, int from, int to, byte[] outcomes) {
+        for (int i = from; i < to; i++) {
             if (outcomes[i] != CONFLICT) {
-                lastTicks[slots[i]] = Math.max(lastTicks[slots[i]], tick);
-                newestTick = Math.max(newestTick, tick);
+                renew(slots[i], tick);
             }
         }
+    }
+
+    private void renew(int slot, long tick) {
+        lastTicks[slot] = Math.max(lastTicks[slot], tick);
+        newestTick = Math.max(newestTick, tick);
     }
 
     /**

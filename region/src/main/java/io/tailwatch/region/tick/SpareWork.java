@@ -5,8 +5,11 @@ import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.region.OwnShare;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Says how long a region searches for other teams' riders. While those teams lack their results, it does for as long as any search may last. Otherwise
@@ -16,10 +19,17 @@ final class SpareWork {
     /** Queries that have not been searched for longer are cold, and too dear to stand in for a team within a tick. */
     private static final int WARM_TICKS = 4;
 
+    /** The rest of a team that has lost a server may take so long to load its paths and warm its queries. */
+    private static final int RECOVERY_TICKS = 4;
+
     private final int self;
     private final Liveness liveness;
     private final TickClock clock;
     private final TickTiming timing;
+    /** By server, the last tick at which its team lacked one. */
+    private final Map<Integer, Long> brokenTicks = new HashMap<>();
+
+    private List<List<Integer>> lastTeams = List.of();
     private Searched searched = Searched.NOTHING;
     private long tick;
     private boolean hasCompany;
@@ -40,10 +50,14 @@ final class SpareWork {
      * @param planned whether the last pause was long enough for this team's share
      */
     OwnShare begin(long newTick, List<List<Integer>> teams, boolean planned) {
-        List<List<Integer>> whole = teams.stream()
-                .filter(team -> team.contains(self)
-                        || team.stream().allMatch(server -> Drain.accepts(liveness, server, Drain.Work.REGION)))
-                .toList();
+        List<List<Integer>> whole = teams.stream().filter(this::isWhole).toList();
+        brokenTicks.values().removeIf(broken -> broken < newTick - RECOVERY_TICKS);
+        // The new teams may lack the lost server already.
+        Stream.concat(lastTeams.stream(), teams.stream())
+                .filter(team -> !isWhole(team))
+                .flatMap(List::stream)
+                .forEach(server -> brokenTicks.put(server, newTick));
+        lastTeams = teams;
         needsAPause = !planned;
         tick = newTick;
         tight = false;
@@ -53,6 +67,11 @@ final class SpareWork {
                 .flatMap(List::stream)
                 .toList();
         return OwnShare.of(self, whole);
+    }
+
+    private boolean isWhole(List<Integer> team) {
+        return team.contains(self)
+                || team.stream().allMatch(server -> Drain.accepts(liveness, server, Drain.Work.REGION));
     }
 
     /** To be called whenever the search has got further, with what it has found exactly. */
@@ -85,11 +104,11 @@ final class SpareWork {
         return (tight || hasPassed(timing.higherTiersMillis())) && !isNeeded();
     }
 
-    /** Cold queries are searched for a team that has stalled, but not for one that is as short of time as this one. */
+    /** Cold queries are searched for a team that has stalled or is recovering, but not for one that is as short of time as this one. */
     private boolean isNeeded() {
         boolean warm = searched.allTick() >= tick - WARM_TICKS;
         return sharers.stream()
-                .anyMatch(server ->
-                        Searched.of(liveness, server).shareTick() < tick && (warm || liveness.isQuiet(server)));
+                .anyMatch(server -> Searched.of(liveness, server).shareTick() < tick
+                        && (warm || liveness.isQuiet(server) || brokenTicks.containsKey(server)));
     }
 }

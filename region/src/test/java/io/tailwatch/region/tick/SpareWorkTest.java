@@ -103,6 +103,26 @@ class SpareWorkTest {
     }
 
     @Test
+    void itAlsoGoesOnWhileTheRestOfATeamThatLostAServerRecovers() {
+        for (int overloaded = 0; overloaded < 4; overloaded++) {
+            beginNextTick();
+        }
+        var _ = own.begin(tick, List.of(List.of(0), List.of(1, 2)), planned);
+        network.stalled.add(2);
+        beginNextTick();
+        at(550);
+        findShare(own);
+        assertThat(own.isOver()).isFalse();
+
+        for (int overloaded = 0; overloaded < 5; overloaded++) {
+            beginNextTick();
+        }
+        at(550);
+        findShare(own);
+        assertThat(own.isOver()).isTrue();
+    }
+
+    @Test
     void allQueriesAreItsOwnWhileTheOtherTeamLacksAServer() {
         assertThat(own.begin(tick, TEAMS, planned)).isNotEqualTo(OwnShare.ALL);
         network.stalled.add(1);

@@ -38,6 +38,9 @@ final class SlowLeads {
     /** More than such code explains. */
     private static final long FIRST_LAG_MILLIS = 250;
 
+    /** Counting the leads was a fifth of an idle server's draining, and a lead lasts for ticks. */
+    private static final int REVIEWS_A_BURDEN = 10;
+
     private final int self;
     private final TraceNews news;
     private final Liveness liveness;
@@ -49,6 +52,7 @@ final class SlowLeads {
 
     private long firstLedTick = Long.MAX_VALUE;
     private long wokeWellMillis;
+    private long reviews;
 
     /** @param burden the shards that it leads, over a server's even share */
     SlowLeads(int self, TraceNews news, DoubleSupplier burden) {
@@ -67,8 +71,10 @@ final class SlowLeads {
         long now = liveness.nowMillis();
         long newest = news.schedule().lastClosedAt(now);
         wakes.add(lateNanos);
-        burdens.merge(newest, Math.max(1, burden.getAsDouble()), Math::max);
-        burdens.headMap(newest - TICKS).clear();
+        if (reviews++ % REVIEWS_A_BURDEN == 0 || !burdens.containsKey(newest)) {
+            burdens.merge(newest, Math.max(1, burden.getAsDouble()), Math::max);
+            burdens.headMap(newest - TICKS).clear();
+        }
         if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
             return false;
         }
@@ -91,6 +97,9 @@ final class SlowLeads {
     }
 
     private boolean servesLate(long newest, long leastLagMillis) {
+        if (servedAt(news.own(newest)) <= leastLagMillis) {
+            return false;
+        }
         long first = newest - TICKS + 1;
         long best = LongStream.rangeClosed(first, newest)
                 .map(tick -> servedAt(news.own(tick)))

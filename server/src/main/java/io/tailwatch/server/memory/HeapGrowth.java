@@ -4,49 +4,97 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.disk.PageCache;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.management.JMException;
 import javax.management.ObjectName;
 
 /**
- * Touches what the collector adds to the heap, before a pause copies into it. The JVM's own option for that does so
- * inside a pause. See journal/a-day-on-four.md.
+ * Touches the heap before a pause copies into it. A virtual machine that must get the pages from its host takes 3 ms a
+ * megabyte, and the JVM's own option would spend that inside a pause. See journal/a-settled-heap.md.
  */
 public final class HeapGrowth {
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
+    /** What a busy server spends in each look on pages that it does not need yet. */
+    private static final Duration BUSY_SHARE = Duration.ofMillis(25);
+
     /** The process can map no other memory during a step. */
     private static final long STEP_BYTES = 2 << 20;
 
+    /** This part of the heap is kept touched beyond each generation, for what one pause copies. */
+    private static final int MARGIN_DIVISOR = 16;
+
+    /** A heap that nothing has asked for counts as this much smaller. Its pauses copy little, and its start may be short of cores. */
+    private static final int UNASKED_DIVISOR = 4;
+
     private static final Pattern G1_START = Pattern.compile("garbage-first heap .*\\[0x(\\p{XDigit}+),");
 
-    private long touched = Runtime.getRuntime().totalMemory();
+    private final Platform platform;
+    private final BooleanSupplier coresAreFree;
 
-    private HeapGrowth() {}
+    private long size = Runtime.getRuntime().totalMemory();
 
-    /** What is added from now on is touched, once the future has completed. */
-    public static void follow(Platform platform, CompletableFuture<Void> from) {
-        HeapGrowth growth = new HeapGrowth();
-        Loop loop = platform.newDiskLoop("heap-growth");
-        loop.then(from, _ -> loop.every(LOOK_EVERY, growth::touchWhatIsNew));
+    /** So much is touched in time. The rest of a first heap, which follows the machine's size, may never be used. */
+    private long wanted;
+
+    /** Only what lies between these offsets may be untouched. */
+    private long low;
+
+    private long high = size;
+
+    private HeapGrowth(Platform platform, BooleanSupplier coresAreFree, long expectedBytes) {
+        this.platform = platform;
+        this.coresAreFree = coresAreFree;
+        wanted = expectedBytes;
     }
 
-    /** G1 grows upwards. It takes young regions from the top and old ones from the bottom, so both ends go first. */
-    private void touchWhatIsNew() {
-        long size = Runtime.getRuntime().totalMemory();
-        if (size > touched) {
-            heapStart().ifPresent(start -> {
-                for (long low = touched, high = size; low < high; low += STEP_BYTES, high -= STEP_BYTES) {
-                    PageCache.populate(start + high - STEP_BYTES, STEP_BYTES);
-                    PageCache.populate(start + low, STEP_BYTES);
-                }
-            });
+    /** Starts the touching, for a load that is likely to use so much of the heap. */
+    public static void follow(Platform platform, BooleanSupplier coresAreFree, long expectedBytes) {
+        HeapGrowth growth = new HeapGrowth(platform, coresAreFree, expectedBytes);
+        Loop loop = platform.newDiskLoop("heap-growth");
+        loop.execute(() -> heapStart().ifPresent(start -> loop.every(LOOK_EVERY, () -> growth.touch(start))));
+    }
+
+    /** G1 grows upwards. It takes old regions from the bottom and young ones from the top. */
+    private void touch(long start) {
+        long now = Runtime.getRuntime().totalMemory();
+        if (now > size) {
+            low = low < high ? low : size;
+            size = now;
+            high = now;
+            wanted = now;
         }
-        touched = size;
+        long margin = Math.clamp(wanted, size / UNASKED_DIVISOR, size) / MARGIN_DIVISOR;
+        long end = platform.nanos() + BUSY_SHARE.toNanos();
+        while (low < high) {
+            long oldRoom = low - used("G1 Old Gen");
+            long youngRoom = size - high - used("G1 Eden Space") - used("G1 Survivor Space");
+            boolean isUrgent = Math.min(oldRoom, youngRoom) < margin;
+            boolean hasTime = platform.nanos() - end < 0 || coresAreFree.getAsBoolean();
+            if (!isUrgent && !(hasTime && low + size - high < wanted)) {
+                return;
+            }
+            if (oldRoom <= youngRoom) {
+                PageCache.populate(start + low, STEP_BYTES);
+                low += STEP_BYTES;
+            } else {
+                high -= STEP_BYTES;
+                PageCache.populate(start + high, STEP_BYTES);
+            }
+        }
+    }
+
+    private static long used(String generation) {
+        long bytes = 0;
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            bytes += pool.getName().equals(generation) ? pool.getUsage().getUsed() : 0;
+        }
+        return bytes;
     }
 
     /** Empty under any other collector. */

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Sizes a starting server's heap for a city's traffic on its map, since one that grows under load makes ticks late.
- * {@link HeapGrowth} touches what is added. See journal/a-settled-heap.md.
+ * {@link HeapGrowth} touches it. See journal/a-settled-heap.md.
  */
 public final class InitialHeap {
     private static final int VEHICLES_PER_NODE = 4;
@@ -21,22 +21,30 @@ public final class InitialHeap {
 
     private InitialHeap() {}
 
-    public static void fit(ClusterConfig config, RoadGraph graph) {
+    /** Gives the size that it asked for, or 0 for a small map. */
+    public static long fit(ClusterConfig config, RoadGraph graph) {
         Footprint footprint = Footprint.of(config.members(), config, graph.edgeCount());
         long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
         long live = load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES);
-        if (live > YOUNG_BYTES) {
-            growTo(HEAP_PER_LIVE_BYTE * live);
+        if (live <= YOUNG_BYTES) {
+            return 0;
         }
+        growTo(HEAP_PER_LIVE_BYTE * live);
+        return HEAP_PER_LIVE_BYTE * live;
     }
 
     /** Roughly, or to the limit. A running JVM has no setting for its heap's size, but it has one for the share that is free. */
     static void growTo(long bytes) {
         Runtime heap = Runtime.getRuntime();
-        System.gc();
+        if (heap.totalMemory() >= Math.min(bytes, heap.maxMemory())) {
+            return;
+        }
+        if (bytes < heap.maxMemory()) {
+            System.gc();
+        }
         long used = heap.totalMemory() - heap.freeMemory();
         long free = bytes >= heap.maxMemory() ? 100 : 100 - Math.ceilDiv(100 * used, bytes);
         HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

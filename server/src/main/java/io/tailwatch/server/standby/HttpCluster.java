@@ -1,10 +1,16 @@
 package io.tailwatch.server.standby;
 
-import io.tailwatch.client.ShardReader;
+import io.tailwatch.client.log.ClusterReader;
+import io.tailwatch.client.log.Exchange;
+import io.tailwatch.client.log.Exchange.Request;
+import io.tailwatch.client.log.Race;
+import io.tailwatch.client.log.ServersFailed;
+import io.tailwatch.client.log.ShardReader;
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.control.QueryFile;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
-import io.tailwatch.server.standby.Exchange.Request;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,29 +23,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Another cluster through its HTTP API. Each call waits on a thread of its own. */
+/** Another cluster through a {@link ClusterReader}. Each call waits on a thread of its own. */
 public final class HttpCluster implements OtherCluster {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Duration FOR_ALL_QUERIES = Duration.ofSeconds(16);
+    private static final Race RACE = new Race(Thread::startVirtualThread, Duration.ofMillis(250));
     private static final int MOST_BYTES_IN_HEAP = 1 << 20;
 
     private final OtherClusterTrust clusterTrust;
+    private final ClusterReader reader;
     private final List<URI> stored;
     private final Path scratch;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile List<URI> described = List.of();
-    private volatile @Nullable URI lastToAnswer;
 
     /** Grows with each failure, since the reply may be all queries when only changes were asked for. */
     private volatile Duration queryPatience = PATIENCE;
@@ -48,30 +52,17 @@ public final class HttpCluster implements OtherCluster {
     public HttpCluster(OtherClusterTrust clusterTrust, List<String> urls, Path scratch) {
         this.clusterTrust = clusterTrust;
         this.scratch = scratch;
+        reader = new ClusterReader(clusterTrust, RACE);
         stored = urls.stream().map(URI::create).toList();
     }
 
     @Override
     public CompletableFuture<LogDescription> describe() {
         return call(threads, () -> {
-            LogDescription found = askAny(this::describe, _ -> {});
+            LogDescription found = reader.describe(servers(), clusterTrust.cluster::equals, PATIENCE);
             described = found.servers();
             return found;
         });
-    }
-
-    private LogDescription describe(URI server) throws IOException {
-        LogDescription found = clusterTrust
-                .call(server, new Request("/v1/log", null, PATIENCE))
-                .json(LogDescription.class);
-        if (!clusterTrust.cluster.equals(found.cluster())) {
-            throw Exchange.ofAnotherCluster(server);
-        }
-        Optional<String> unreadable = ShardReader.whyUnreadable(found);
-        if (unreadable.isPresent()) {
-            throw new IOException(unreadable.get());
-        }
-        return found;
     }
 
     @Override
@@ -80,7 +71,7 @@ public final class HttpCluster implements OtherCluster {
         return call(threads, () -> {
             Duration patience = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
             queryPatience = patience.compareTo(FOR_ALL_QUERIES) < 0 ? patience.multipliedBy(2) : patience;
-            InputStream file = fetch(cluster, new Request(path, null, patience));
+            InputStream file = fetch(cluster, new Request(path, QueryFile.MEDIA_TYPE + ", */*", null, patience));
             queryPatience = PATIENCE;
             return file;
         });
@@ -90,20 +81,18 @@ public final class HttpCluster implements OtherCluster {
     public CompletableFuture<InputStream> edgeIds(LogDescription cluster) {
         return call(threads, () -> {
             try {
-                return fetch(cluster, new Request(Switch.EDGES_PATH, null, PATIENCE));
-            } catch (Exchange.Refused refused) {
-                if (refused.status == 404) {
+                return fetch(cluster, Request.get(Switch.EDGES_PATH, PATIENCE));
+            } catch (ServersFailed failed) {
+                if (failed.plainest() instanceof Exchange.Refused refused && refused.status() == 404) {
                     return InputStream.nullInputStream();
                 }
-                throw refused;
+                throw failed;
             }
         });
     }
 
     private InputStream fetch(LogDescription cluster, Request request) throws IOException, InterruptedException {
-        Race.Attempt<Exchange> attempt = server ->
-                clusterTrust.call(server, request).believedBy(headers -> ShardReader.isOfHistory(cluster, headers));
-        try (InputStream body = askAny(attempt, Exchange::abandon).body()) {
+        try (InputStream body = reader.open(servers(), cluster, request)) {
             return spool(body);
         }
     }
@@ -130,49 +119,35 @@ public final class HttpCluster implements OtherCluster {
 
     @Override
     public CompletableFuture<Long> ask(Switch.Claim claim) {
-        return call(
-                threads,
-                () -> post(Switch.CLAIM_PATH, claim, Switch.Limit.class).tick());
-    }
-
-    private <T> T post(String path, Object body, Class<T> reply) throws IOException, InterruptedException {
-        try {
-            return askAny(
-                    server -> clusterTrust
-                            .call(server, new Request(path, body, PATIENCE))
-                            .json(reply),
-                    _ -> {});
-        } catch (Exchange.Refused refused) {
-            if (refused.status == 409) {
-                throw new ChangeException(ChangeException.Kind.CONFLICT, refused.reason);
+        return call(threads, () -> {
+            try {
+                return reader.claim(servers(), claim, PATIENCE);
+            } catch (ServersFailed failed) {
+                if (failed.plainest() instanceof Exchange.Refused refused && refused.status() == 409) {
+                    throw new ChangeException(ChangeException.Kind.CONFLICT, refused.reason());
+                }
+                throw failed;
             }
-            throw refused;
-        }
+        });
     }
 
     /** At the shard's leader, which saves a hop, unless the cluster's names for its servers mean nothing here. */
     @Override
     public Feed read(LogDescription cluster, int shard, long fromTick) {
-        URI known = lastToAnswer;
-        URI leader = known != null && cluster.servers().contains(known)
+        URI leader = reader.preferred().filter(cluster.servers()::contains).isPresent()
                 ? cluster.leaders().get(shard)
                 : null;
-        return new HttpShardReader(clusterTrust, cluster, serversFrom(leader), shard, fromTick);
+        List<URI> order = Stream.concat(Stream.ofNullable(leader), servers().stream())
+                .distinct()
+                .toList();
+        return new HttpShardReader(
+                clusterTrust,
+                cluster,
+                new ShardReader(clusterTrust, RACE, cluster, order, shard, fromTick, Query.FOREVER));
     }
 
-    private <T> T askAny(Race.Attempt<T> attempt, Consumer<T> discard) throws IOException, InterruptedException {
-        Race.Winner<T> winner = Race.among(serversFrom(null), attempt, discard);
-        lastToAnswer = winner.server();
-        return winner.answer();
-    }
-
-    private List<URI> serversFrom(@Nullable URI first) {
-        return Stream.of(
-                        Stream.ofNullable(first),
-                        Stream.ofNullable(lastToAnswer),
-                        clusterTrust.given.stream(),
-                        described.stream(),
-                        stored.stream())
+    private List<URI> servers() {
+        return Stream.of(reader.preferred().stream(), clusterTrust.given.stream(), described.stream(), stored.stream())
                 .flatMap(servers -> servers)
                 .distinct()
                 .toList();
@@ -184,6 +159,8 @@ public final class HttpCluster implements OtherCluster {
             on.execute(() -> {
                 try {
                     outcome.complete(work.call());
+                } catch (ServersFailed failed) {
+                    outcome.completeExceptionally(failed.plainest());
                 } catch (Exception failure) {
                     outcome.completeExceptionally(failure);
                 }

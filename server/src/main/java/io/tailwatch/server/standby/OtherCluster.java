@@ -3,7 +3,6 @@ package io.tailwatch.server.standby;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,17 +10,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** All that one cluster asks of another. Every future ends by itself, and fails if no server of that cluster answers. */
 public interface OtherCluster extends AutoCloseable {
-    /** Nothing came back: no refusal, and no handshake that failed. */
-    final class Silence extends IOException {
-        public Silence(String message) {
-            super(message);
-        }
-
-        Silence(String message, IOException cause) {
-            super(message, cause);
-        }
-    }
-
     interface Finder {
         OtherCluster at(String clusterId, List<String> urls);
     }

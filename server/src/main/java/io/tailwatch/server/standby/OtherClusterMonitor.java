@@ -1,5 +1,6 @@
 package io.tailwatch.server.standby;
 
+import io.tailwatch.client.log.Exchange;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
@@ -126,7 +127,7 @@ final class OtherClusterMonitor {
     }
 
     private static Reply replyOf(Throwable failure) {
-        return Failures.cause(failure) instanceof OtherCluster.Silence ? Reply.SILENCE : Reply.FAULT;
+        return Failures.cause(failure) instanceof Exchange.Silence ? Reply.SILENCE : Reply.FAULT;
     }
 
     private void say(String cluster, Reply reply, long askedMillis) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,15 +20,43 @@ class HeapGrowthTest {
         private Grower() {}
 
         public static void main(String[] none) throws IOException, InterruptedException {
-            HeapGrowth.follow(new ThreadPlatform(1), CompletableFuture.completedFuture(null));
+            HeapGrowth.follow(new ThreadPlatform(1), () -> true, 0);
             System.gc();
-            for (int look = 0; look < 600 && residentBytes() < 15L * KEPT.length; look++) {
+            System.exit(Resident.reaches(15L * KEPT.length) ? 0 : 1);
+        }
+    }
+
+    /** Its heap has its whole size from the start, and its cores are never free. */
+    static final class Busy {
+        private Busy() {}
+
+        public static void main(String[] none) throws IOException, InterruptedException {
+            HeapGrowth.follow(new ThreadPlatform(1), () -> false, 300 << 20);
+            System.exit(Resident.reaches(300 << 20) ? 0 : 1);
+        }
+    }
+
+    /** Has a large heap, and expects no load. */
+    static final class Small {
+        private Small() {}
+
+        public static void main(String[] none) throws IOException, InterruptedException {
+            HeapGrowth.follow(new ThreadPlatform(1), () -> true, 0);
+            boolean hasMargins = Resident.reaches(Runtime.getRuntime().totalMemory() / 32);
+            Thread.sleep(2000);
+            System.exit(hasMargins && Resident.bytes() < Runtime.getRuntime().totalMemory() / 16 ? 0 : 1);
+        }
+    }
+
+    private static final class Resident {
+        static boolean reaches(long wanted) throws IOException, InterruptedException {
+            for (int look = 0; look < 2400 && bytes() < wanted; look++) {
                 Thread.sleep(50);
             }
-            System.exit(residentBytes() < 15L * KEPT.length ? 1 : 0);
+            return bytes() >= wanted;
         }
 
-        private static long residentBytes() throws IOException {
+        static long bytes() throws IOException {
             return Long.parseLong(Files.readString(Path.of("/proc/self/status"))
                             .replaceFirst("(?s).*RssAnon:\\s*(\\d+).*", "$1"))
                     << 10;
@@ -81,16 +108,33 @@ class HeapGrowthTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void theHeapThatTheJvmStartsWithIsTouchedTooEvenUnderLoad() throws IOException, InterruptedException {
+        assertThat(exitOf(Busy.class, 400, 400)).isZero();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSmallServerTouchesOnlyWhatItsNextPauseMayNeed() throws IOException, InterruptedException {
+        assertThat(exitOf(Small.class, 4000, 4000)).isZero();
+    }
+
+    @Test
     void aNewHeapHasTheFreeRoomThatItsLoadWillNeed() throws IOException, InterruptedException {
         assertThat(exitOf(Loaded.class, 1000)).isZero();
     }
 
     private static int exitOf(Class<?> program, int heapMegabytes) throws IOException, InterruptedException {
+        return exitOf(program, 64, heapMegabytes);
+    }
+
+    private static int exitOf(Class<?> program, int firstMegabytes, int heapMegabytes)
+            throws IOException, InterruptedException {
         Process grower = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+UseG1GC",
-                        "-Xms64m",
+                        "-Xms" + firstMegabytes + "m",
                         "-Xmx" + heapMegabytes + "m",
                         "-Xmn16m",
                         "-XX:MinHeapFreeRatio=95",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.tailwatch.client.log.Exchange;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
@@ -33,10 +34,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,14 +184,14 @@ class HttpClusterTest {
         try (var hung = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
             List<String> silent = List.of("https://127.0.0.1:" + hung.getLocalPort());
             try (var old = reach(new KeyFiles(keys), silent)) {
-                assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(OtherCluster.Silence.class);
+                assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(Exchange.Silence.class);
             }
             for (String answers : List.of(refuses, stranger)) {
                 try (var old = reach(new KeyFiles(keys), silent, answers)) {
                     assertThatThrownBy(old.describe()::get)
                             .hasMessageContaining(answers)
                             .cause()
-                            .isNotInstanceOf(OtherCluster.Silence.class);
+                            .isNotInstanceOf(Exchange.Silence.class);
                 }
             }
         }
@@ -257,17 +256,6 @@ class HttpClusterTest {
             old.describe().get();
             assertThat(old.describe().get().servers()).containsExactly(URI.create(added));
         }
-    }
-
-    @Test
-    void serversThatHangAreNotWaitedOut() throws Exception {
-        List<URI> servers = Stream.of("a", "b", "c", "d", "e").map(URI::create).toList();
-        var wake = new CompletableFuture<String>();
-
-        var winner = Race.among(servers, server -> server.equals(servers.getLast()) ? "here" : wake.join(), _ -> {});
-        wake.complete("late");
-
-        assertThat(winner.answer()).isEqualTo("here");
     }
 
     @Test

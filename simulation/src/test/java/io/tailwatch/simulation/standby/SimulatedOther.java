@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.standby;
 
+import io.tailwatch.client.log.Exchange.Silence;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.log.PositionLog;

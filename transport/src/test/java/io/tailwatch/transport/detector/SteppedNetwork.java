@@ -8,6 +8,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +47,7 @@ public final class SteppedNetwork {
     public final List<Member> members;
     public final List<End> ends;
     private final List<Runnable> verdictListeners = new ArrayList<>();
+    private final Map<String, List<Runnable>> announcementListeners = new HashMap<>();
     private final Platform platform;
     private final Loop wire;
     private final Map<Integer, Long> stalledSinceMillis = new HashMap<>();
@@ -157,9 +159,16 @@ public final class SteppedNetwork {
 
         @Override
         public void announce(String subject, byte[] value) {
-            if (isUp(self)) {
-                announced.put(subject, value);
+            if (isUp(self) && !Arrays.equals(announced.put(subject, value), value)) {
+                announcementListeners.getOrDefault(subject, List.of()).forEach(Runnable::run);
             }
+        }
+
+        @Override
+        public void onAnnouncement(String subject, Runnable listener) {
+            announcementListeners
+                    .computeIfAbsent(subject, _ -> new ArrayList<>())
+                    .add(listener);
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelConfig;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -15,8 +16,10 @@ import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
 import io.vertx.core.net.NetSocket;
 import java.net.InetAddress;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,6 +76,35 @@ class ConnectionTest implements Connection.Listener {
             });
 
             assertThat(micros.join()).isEqualTo(Retransmission.LEAST_TIMEOUT_MICROS);
+        }
+    }
+
+    @Test
+    void theKernelTellsAndTakesWhatPacingNeeds(@TempDir Path folder) {
+        Member member = LocalNetworks.config(1, 1, 6, Schedule.WALL).members().getFirst();
+        try (var networks = new LocalNetworks(folder)) {
+            Vertx vertx = networks.vertx(0);
+            assumeThat(vertx.isNativeTransportEnabled()).isTrue();
+            NetServer server = vertx.createNetServer();
+            NetClient client = vertx.createNetClient();
+            server.connectHandler(NetSocket::pause)
+                    .listen(member.peerPort(), member.host())
+                    .await();
+            var socket = (NetSocketInternal)
+                    client.connect(member.peerPort(), member.host()).await();
+            ChannelConfig config = socket.channelHandlerContext().channel().config();
+            IntUnaryOperator info = at ->
+                    config.getOption(Pacing.INFO).order(ByteOrder.nativeOrder()).getInt(at);
+
+            assertThat(config.setOption(Pacing.ALGORITHM, Pacing.name("reno"))).isTrue();
+            assertThat(config.getOption(Pacing.ALGORITHM)).isEqualTo(Pacing.name("reno"));
+            assertThat(info.applyAsInt(Pacing.LEAST_ROUND_TRIP_MICROS)).isPositive();
+            assertThat(info.applyAsInt(Pacing.UNSENT_BYTES)).isZero();
+
+            var _ = socket.writeMessage(Unpooled.wrappedBuffer(new byte[32 << 20]));
+            LocalNetworks.await("a backlog", () -> info.applyAsInt(Pacing.UNSENT_BYTES) > 0);
+            assertThat(info.applyAsInt(Pacing.SENT_PACKETS)).isPositive();
+            var _ = socket.channelHandlerContext().channel().close();
         }
     }
 

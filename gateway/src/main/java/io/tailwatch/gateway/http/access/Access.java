@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http.access;
 import io.tailwatch.gateway.http.access.QueryTokens.Grant;
 import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Parameters;
@@ -261,7 +262,7 @@ public final class Access {
     }
 
     static @Nullable String bearerOf(HttpServerRequest request) {
-        String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
+        String header = Objects.requireNonNullElse(request.getHeader(Headers.AUTHORIZATION), "");
         return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
                 ? header.substring(BEARER.length()).strip()
                 : null;
@@ -296,7 +297,7 @@ public final class Access {
     }
 
     private void admit(RoutingContext request, Grant grant) {
-        String origin = request.request().getHeader("Origin");
+        String origin = request.request().getHeader(Headers.ORIGIN);
         // Only the majority's time can tell whether it has expired.
         Refusal.requireMajority(parts.liveness());
         if (grant.millisLeftAt(parts.liveness().nowMillis()) <= 0) {

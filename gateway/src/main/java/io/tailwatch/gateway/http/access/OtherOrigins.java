@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http.access;
 
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.model.wire.ApiNames;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
@@ -26,7 +27,7 @@ public record OtherOrigins(GatewayParts parts) {
     }
 
     public void admit(RoutingContext request) {
-        String origin = request.request().getHeader("Origin");
+        String origin = request.request().getHeader(Headers.ORIGIN);
         if (origin != null && (parts.tokens() != null || ofMembers().contains(origin))) {
             request.response()
                     .putHeader("Access-Control-Allow-Origin", origin)
@@ -40,7 +41,7 @@ public record OtherOrigins(GatewayParts parts) {
                                     ApiNames.RIDER_NAME_HEADER,
                                     ApiNames.FIRST_TICK_HEADER));
         }
-        if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
+        if (request.request().method().equals(HttpMethod.OPTIONS) && sent(request)) {
             request.response()
                     .putHeader("Access-Control-Allow-Methods", "PUT, DELETE")
                     // No header opens anything but the token, so a page's libraries may add what they like.

@@ -8,6 +8,7 @@ import io.tailwatch.gateway.http.positions.FixCounts;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -47,7 +48,7 @@ public final class OperatorRoutes {
 
     /** A restore or a standby may have another cluster's hosts, keys and tokens. */
     public void requireOwnCluster(RoutingContext request) {
-        String named = request.request().getHeader(ApiNames.CLUSTER_HEADER);
+        String named = request.request().getHeader(Headers.CLUSTER);
         String own = parts.config().clusterId();
         if (named != null && !named.equals(own)) {
             request.response().putHeader(ApiNames.CLUSTER_HEADER, own);

@@ -5,6 +5,7 @@ import io.netty.util.AttributeKey;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
@@ -102,7 +103,7 @@ final class Floods {
     CompletableFuture<@Nullable Pass> admit(RoutingContext context) {
         HttpServerRequest request = context.request();
         Access.Caller caller = Access.callerOf(context);
-        String length = request.getHeader("Content-Length");
+        String length = request.getHeader(Headers.CONTENT_LENGTH);
         long bytes = length == null ? UNSTATED_BYTES : Math.min(Long.parseLong(length), Integer.MAX_VALUE);
         Attribute<Standing> standing =
                 Connections.channelOf(request.connection()).attr(STANDING);
@@ -110,8 +111,8 @@ final class Floods {
                 caller == null ? null : caller.token().name(),
                 Objects.hash(
                         request.remoteAddress().hostAddress(),
-                        request.getHeader("X-Forwarded-For"),
-                        request.getHeader("User-Agent")));
+                        request.getHeader(Headers.FORWARDED_FOR),
+                        request.getHeader(Headers.USER_AGENT)));
         var sender = new Sender(
                 program,
                 length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,

@@ -37,6 +37,9 @@ public final class PathRoute {
         boolean coordinates = Numbers.flag("coordinates", request.request().getParam("coordinates"));
         Refusal.requireMajority(parts.liveness());
         ownership.require();
+        if (parts.book().tenure().awaitsLastTicks()) {
+            throw new Refusal(503, "this cluster is still copying the last ticks of the one before it");
+        }
         return Refusal.unavailableIfFails(
                         parts.log().recent(vehicle.number(), vehicle.name()), "read the vehicle's path")
                 .whenComplete((_, _) -> ownership.require())

@@ -11,6 +11,7 @@ import io.tailwatch.gateway.http.access.Conflicts;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Headers;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -20,7 +21,6 @@ import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import io.tailwatch.runtime.Priority;
@@ -95,7 +95,7 @@ public final class PositionRoutes {
 
     public CompletableFuture<byte[]> post(RoutingContext request) {
         long startNanos = System.nanoTime();
-        BatchFormat format = BatchFormat.of(request.request().getHeader("Content-Type"));
+        BatchFormat format = BatchFormat.of(request.request().getHeader(Headers.CONTENT_TYPE));
         // A refusal takes 1 byte and not 35, which helps an overloaded server. Off, as it changes the reply's form;
         // any sender of large batches should ask for it. See journal/the-cost-of-a-position.md.
         boolean brief = Numbers.flag("brief", request.request().getParam("brief"));
@@ -210,8 +210,7 @@ public final class PositionRoutes {
         Schedule schedule = parts.config().schedule();
         long now = parts.liveness().nowMillis();
         if (!schedule.manual() && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD) {
-            request.response()
-                    .putHeader(PositionBatchCodec.CLOSES_IN_HEADER, Long.toString(schedule.closeMillis(tick) - now));
+            request.response().putHeader(Headers.CLOSES_IN, Long.toString(schedule.closeMillis(tick) - now));
         }
     }
 

@@ -48,7 +48,7 @@ public final class Bodies {
     public <T> CompletableFuture<T> readInPieces(RoutingContext context, int maxBytes, Answer<Body, T> answer) {
         Upload upload = new Upload(maxBytes);
         upload.start(context.request());
-        String encoding = Objects.requireNonNullElse(context.request().getHeader("Content-Encoding"), "identity");
+        String encoding = Objects.requireNonNullElse(context.request().getHeader(Headers.CONTENT_ENCODING), "identity");
         boolean packed = !encoding.equalsIgnoreCase("identity");
         return (packed
                         ? upload.body.thenCompose(body ->

@@ -22,7 +22,8 @@ public record Parameters(List<String> known) implements Handler<RoutingContext> 
             "_.*|[0-9.]+|[rtv]|ts|cb|timestamp|rand(om)?|nonce|no[-_]?cache|cache[-_]?bust(er)?|evs_preamble",
             Pattern.CASE_INSENSITIVE);
 
-    private static final List<String> HEADERS = List.of("Authorization", "Content-Encoding", LastEventId.HEADER);
+    private static final List<CharSequence> HEADERS =
+            List.of(Headers.AUTHORIZATION, Headers.CONTENT_ENCODING, LastEventId.HEADER);
 
     public static Parameters of(String... known) {
         return new Parameters(List.of(known));
@@ -52,10 +53,11 @@ public record Parameters(List<String> known) implements Handler<RoutingContext> 
         return values.stream().findFirst();
     }
 
-    private static void settle(MultiMap given, String name) {
+    private static void settle(MultiMap given, CharSequence name) {
         List<String> values = given.getAll(name);
         if (values.size() > 1 || values.contains("")) {
-            theValue(name, values).ifPresentOrElse(value -> given.set(name, value), () -> given.remove(name));
+            theValue(name.toString(), values)
+                    .ifPresentOrElse(value -> given.set(name, value), () -> given.remove(name));
         }
     }
 

@@ -50,7 +50,7 @@ public final class Replies {
     private static void send(HttpServerResponse response, Object reply) {
         if (!response.closed()) {
             byte[] json = reply instanceof byte[] bytes ? bytes : Json.write(reply);
-            response.putHeader("Content-Type", "application/json").end(Buffer.buffer(json));
+            response.putHeader(Headers.CONTENT_TYPE, Headers.JSON).end(Buffer.buffer(json));
         }
     }
 }

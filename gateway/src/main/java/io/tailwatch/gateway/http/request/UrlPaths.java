@@ -31,6 +31,10 @@ public final class UrlPaths {
         if (!isUtf8(path)) {
             throw new Refusal(400, "the path is malformed: it must be UTF-8, percent-encoded");
         }
+        if (!path.startsWith("/v1/queries/") && !path.startsWith("/v1/vehicles/")) {
+            request.next();
+            return;
+        }
         Matcher name = DOTS.matcher(path);
         if (name.matches()
                 || (name.usePattern(ALSO_A_ROUTE).matches()

@@ -1,34 +1,41 @@
-package io.tailwatch.server.standby;
+package io.tailwatch.client.log;
 
+import io.tailwatch.client.log.ServersFailed.Failure;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Asks ever more servers while none has answered, so that those which hang cost a moment and not their time limits. */
-final class Race {
+/**
+ * Asks the next server when one fails, and ever more while none has answered, so that those which hang cost a head start
+ * and not their time limits.
+ *
+ * @param threads runs each attempt
+ */
+public record Race(Executor threads, Duration headStart) {
     /** It must end by itself. */
-    interface Attempt<T> {
+    public interface Attempt<T> {
         T at(URI server) throws IOException;
     }
 
     record Winner<T>(URI server, T answer) {}
 
-    private static final Duration HEAD_START = Duration.ofMillis(250);
-
-    private Race() {}
+    /** Never asks two servers at once. */
+    public static Race inTurn(Executor threads) {
+        return new Race(threads, Duration.ofMillis(Long.MAX_VALUE));
+    }
 
     /** @param discard takes the answers that come after the first */
-    static <T> Winner<T> among(List<URI> servers, Attempt<T> attempt, Consumer<T> discard)
-            throws IOException, InterruptedException {
+    <T> Winner<T> among(List<URI> servers, Attempt<T> attempt, Consumer<T> discard)
+            throws ServersFailed, InterruptedException {
         var won = new CompletableFuture<Winner<T>>();
-        List<IOException> failures = new CopyOnWriteArrayList<>();
+        List<Failure> failures = new CopyOnWriteArrayList<>();
         var ends = new Semaphore(0);
         Consumer<URI> ask = server -> {
             try {
@@ -37,7 +44,8 @@ final class Race {
                     discard.accept(answer);
                 }
             } catch (IOException | RuntimeException e) {
-                failures.add(e instanceof IOException failure ? failure : new IOException(server + ": " + e, e));
+                failures.add(new Failure(
+                        server, e instanceof IOException failure ? failure : new IOException(server + ": " + e, e)));
             }
             ends.release();
         };
@@ -45,9 +53,9 @@ final class Race {
             for (int asked = 0, wanted = 1; !won.isDone() && failures.size() < servers.size(); ) {
                 while (asked < Math.min(wanted, servers.size())) {
                     URI server = servers.get(asked++);
-                    Thread.startVirtualThread(() -> ask.accept(server));
+                    threads.execute(() -> ask.accept(server));
                 }
-                wanted = ends.tryAcquire(HEAD_START.toMillis(), TimeUnit.MILLISECONDS) ? asked + 1 : 3 * asked;
+                wanted = ends.tryAcquire(headStart.toMillis(), TimeUnit.MILLISECONDS) ? asked + 1 : 3 * asked;
             }
         } catch (InterruptedException e) {
             if (!won.cancel(false)) {
@@ -58,17 +66,6 @@ final class Race {
         if (won.isDone()) {
             return won.join();
         }
-        throw failures.stream()
-                .min(Comparator.comparingInt(Race::vaguenessOf))
-                .orElseGet(() -> new OtherCluster.Silence("no address of it is known"));
-    }
-
-    /** A refusal says more than a server's own trouble. A cluster is silent only if all of its servers are. */
-    private static int vaguenessOf(IOException failure) {
-        return switch (failure) {
-            case Exchange.Refused refused -> refused.status / 100;
-            case OtherCluster.Silence _ -> Integer.MAX_VALUE;
-            default -> Integer.MAX_VALUE - 1;
-        };
+        throw new ServersFailed(failures);
     }
 }
