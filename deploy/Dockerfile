@@ -1,4 +1,4 @@
-# Build it in the unpacked release archive: docker build -f deploy/Dockerfile -t tailwatch:0.7.0 .
+# Build it in the unpacked release archive: docker build -f deploy/Dockerfile -t tailwatch:0.8.0 .
 # The launcher's training needs a whole JDK.
 FROM eclipse-temurin:25-jdk
 COPY bin /opt/tailwatch/bin

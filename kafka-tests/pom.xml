@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tailwatch</groupId>
     <artifactId>tailwatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>tailwatch-kafka-tests</artifactId>
   <description>The plugin with a real broker, worker and cluster. The release needs the plugin first, and these need the command.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tailwatch</groupId>
     <artifactId>tailwatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>tailwatch-tools</artifactId>
   <description>Drives real clusters: replay and bench</description>

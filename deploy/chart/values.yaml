@@ -10,7 +10,7 @@ secret: tailwatch
 # An existing volume claim that every zone can read, with the graph folder at its root.
 graphClaim: tailwatch-graph
 
-image: tailwatch:0.7.0
+image: tailwatch:0.8.0
 imagePullSecrets: []
 
 # Of each server.

@@ -23,7 +23,7 @@
     <dependency>
       <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-client</artifactId>
-      <version>0.7.0</version>
+      <version>0.8.0</version>
     </dependency>
   </dependencies>
 
