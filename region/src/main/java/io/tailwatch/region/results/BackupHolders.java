@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -48,6 +49,7 @@ final class BackupHolders {
     private final Platform platform;
     private final Liveness liveness;
     private final int self;
+    private final IntSupplier wanted;
     private final Map<Integer, Long> overtakenNanos = new HashMap<>();
     private List<Member> members = List.of();
     private Zones zones = Zones.NONE;
@@ -55,7 +57,11 @@ final class BackupHolders {
     /** The servers that may be backup holders, this one's usual one first. */
     private List<Integer> ring = List.of();
 
-    BackupHolders(Platform platform, Liveness liveness, int self) {
+    /** The others in this one's zone, which the ring leaves out. */
+    private List<Integer> neighbours = List.of();
+
+    BackupHolders(Platform platform, Liveness liveness, int self, IntSupplier wanted) {
+        this.wanted = wanted;
         this.platform = platform;
         this.liveness = liveness;
         this.self = self;
@@ -63,13 +69,21 @@ final class BackupHolders {
 
     /** Those that may be backup holders now. */
     synchronized List<Integer> up() {
-        return ring().stream().filter(liveness::isUp).toList();
+        return Stream.concat(ring().stream().filter(liveness::isUp), standIns()).toList();
     }
 
     synchronized List<Integer> notLost() {
-        return ring().stream()
-                .filter(server -> liveness.verdict(server) != Liveness.Verdict.LOST)
+        return Stream.concat(
+                        ring().stream().filter(server -> liveness.verdict(server) != Liveness.Verdict.LOST), standIns())
                 .toList();
+    }
+
+    /** With a zone away, only one server may be left in the others. The third copy then stays in this zone. */
+    private Stream<Integer> standIns() {
+        long apart = ring.stream().filter(liveness::isUp).count();
+        return neighbours.stream()
+                .filter(liveness::isUp)
+                .limit(apart == 0 ? 0 : Math.max(0, wanted.getAsInt() - apart));
     }
 
     private List<Integer> ring() {
@@ -92,11 +106,14 @@ final class BackupHolders {
                 .toList());
         Collections.rotate(all, -(all.indexOf(self) + zones.sizes(all).getFirst()));
         Zones apart = zonesKeptApart(members);
+        neighbours = all.stream()
+                .filter(server -> server != self && apart.same(server, self))
+                .toList();
         all.removeIf(server -> apart.same(server, self));
         ring = all;
     }
 
-    /** A result's two copies are never in the same one of these. */
+    /** A result's copies are never all in the same one of these. */
     static Zones zonesKeptApart(List<Member> members) {
         Zones zones = Zones.of(members);
         boolean mustSurviveAZone = zones.leaveAMajority(members.stream()

@@ -78,6 +78,6 @@ class BackupHoldersTest {
                     case "isUp" -> !down.contains((Integer) arguments[0]);
                     default -> Optional.empty();
                 });
-        return new BackupHolders(new SimulatedTime(1, Instant.EPOCH), liveness, self);
+        return new BackupHolders(new SimulatedTime(1, Instant.EPOCH), liveness, self, () -> 1);
     }
 }

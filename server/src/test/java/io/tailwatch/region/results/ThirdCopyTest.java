@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each result goes to two other servers, as with five replicas. Server 0 finds it. */
 class ThirdCopyTest {
@@ -27,7 +29,13 @@ class ThirdCopyTest {
         int copies = 2;
 
         Stores(int servers) {
-            network = new SteppedNetwork(time, servers);
+            this("-".repeat(servers));
+        }
+
+        /** One letter for each server's zone, or a dash for none. */
+        Stores(String zones) {
+            network = new SteppedNetwork(
+                    time, zones.length(), id -> zones.substring(id, id + 1).replace("-", ""));
             stores = network.ends.stream()
                     .map(end -> new ResultStore(time, end, end, ResultSpace.HEAP_ONLY, () -> copies))
                     .toList();
@@ -52,6 +60,19 @@ class ThirdCopyTest {
                     .filter(one -> one.isUp(one.self()))
                     .findFirst()
                     .orElseThrow();
+            return fetch(end, query)
+                    .pack(new int[] {0}, 0, List.of())
+                    .decoded()
+                    .results()
+                    .getFirst()
+                    .status();
+        }
+
+        boolean isFinalAt(int gateway) {
+            return fetch(network.ends.get(gateway), 7).areFinal(new int[] {0});
+        }
+
+        private TickResults fetch(SteppedNetwork.End end, long query) {
             var wanted = new WantedQueries(1);
             wanted.add(query);
             var results = new TickResults(TICK, wanted);
@@ -70,11 +91,7 @@ class ThirdCopyTest {
             for (int millis = 0; millis < 5_000 && !results.areFinal(places); millis++) {
                 time.advance(Duration.ofMillis(1));
             }
-            return results.pack(places, 0, List.of())
-                    .decoded()
-                    .results()
-                    .getFirst()
-                    .status();
+            return results;
         }
     }
 
@@ -113,6 +130,33 @@ class ThirdCopyTest {
             cluster.network.down.add(receiver);
             assertThat(cluster.collect()).as("without %d", receiver).isEqualTo(Status.EXACT);
         }
+    }
+
+    /** The pair keeps its majority for a second after it has begun to suspect the others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-----", "aabbc"})
+    void twoServersThatAreCutOffTogetherDeliverNothingThatOnlyTheyHave(String zones) {
+        var cluster = new Stores(zones);
+        cluster.network.stalled.addAll(List.of(1, 2, 3));
+        cluster.search();
+        cluster.time.advance(Duration.ofMillis(500));
+
+        assertThat(cluster.isFinalAt(4)).isFalse();
+    }
+
+    @Test
+    void withAZoneAwayTheThirdCopyStaysInTheFindersZone() {
+        var cluster = new Stores("aabbc");
+        cluster.network.silent.addAll(List.of(2, 3));
+        cluster.search();
+        cluster.time.advance(Duration.ofMillis(400));
+        cluster.network.down.addAll(List.of(2, 3));
+        assertThat(cluster.collect()).isEqualTo(Status.EXACT);
+
+        cluster.network.silent.clear();
+        cluster.network.down.clear();
+        cluster.network.down.addAll(List.of(0, 4));
+        assertThat(cluster.collect()).isEqualTo(Status.EXACT);
     }
 
     /** Its own gateway may have been one of the two. */
