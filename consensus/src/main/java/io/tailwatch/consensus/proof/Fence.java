@@ -45,13 +45,16 @@ public record Fence(long term, LogPlace last) {
         /**
          * Any (n + 1)/2 of n voters include one of every majority. This replica's own word counts only when all have
          * answered. So does that of a copy or a torn log, as after a move or a power cut, unless some copy is outdated.
+         * Until then one such doubt is borne, if the answers are enough without it and enough without this replica.
          */
         boolean prove() {
-            if (!statuses.keySet().containsAll(voters)) {
-                return count(voter -> voter != self && doubtOf(voter) == Doubt.NONE) >= enough();
-            }
             Doubt worst = count(voter -> doubtOf(voter) == Doubt.OLD_COPY) == 0 ? Doubt.UNPROVEN : Doubt.NONE;
-            return count(voter -> doubtOf(voter).compareTo(worst) <= 0) >= enough();
+            Predicate<Integer> mayBeWhole = voter -> doubtOf(voter).compareTo(worst) <= 0;
+            if (statuses.keySet().containsAll(voters)) {
+                return count(mayBeWhole) >= enough();
+            }
+            return count(voter -> doubtOf(voter) == Doubt.NONE) >= enough()
+                    && count(mayBeWhole.and(voter -> voter != self)) >= enough();
         }
 
         /** A disk that has gone back stays short until its replica has caught up, even once that has a fence. */

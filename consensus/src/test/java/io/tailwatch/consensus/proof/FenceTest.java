@@ -87,6 +87,25 @@ class FenceTest {
     }
 
     @Test
+    void fourOfFiveBearOneTornLogAndNoWorse() {
+        List<Integer> five = List.of(0, 1, 2, 3, 4);
+        ReplicaStatus whole = status(Doubt.NONE, 20, List.of(five));
+        ReplicaStatus torn = status(Doubt.UNPROVEN, 21, List.of(five));
+
+        for (int self = 0; self < 4; self++) {
+            assertThat(Fence.from(self, five, Map.of(0, whole, 1, whole, 2, whole, 3, torn)))
+                    .contains(new Fence(3, torn.last()));
+            assertThat(Fence.from(self, five, Map.of(0, whole, 1, whole, 2, torn, 3, torn)))
+                    .isEmpty();
+        }
+        for (Doubt worse : List.of(Doubt.OLD_COPY, Doubt.LOST)) {
+            assertThat(Fence.from(0, five, Map.of(0, whole, 1, whole, 2, whole, 3, status(worse, 10, List.of(five)))))
+                    .isEmpty();
+        }
+        assertThat(Fence.from(0, five, Map.of(0, whole, 1, whole, 3, torn))).isEmpty();
+    }
+
+    @Test
     void serversWithoutAReplicaProveNothing() {
         assertThat(Fence.from(0, List.of(0), Map.of(0, ReplicaStatus.ABSENT))).isEmpty();
     }
