@@ -46,7 +46,7 @@ public interface HostedGroups extends Groups {
         return OptionalLong.empty();
     }
 
-    /** Runs for the shard's next generation, first those on the servers where its replicas belong. */
+    /** Runs for the shard's next generation, first those on the servers where its replicas belong. Empty if too few are able. */
     default List<Run> foundersFor(int shard) {
         return List.of();
     }

@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,16 +20,26 @@ public final class SetLiveness implements Liveness {
     /** The server whose announcements are heard. */
     public int speaker;
 
-    private final List<Member> members;
+    private MemberList list;
     private final Map<String, byte[]> announced = new HashMap<>();
 
     public SetLiveness(List<Member> members) {
-        this.members = members;
+        list = new MemberList(0, members);
     }
 
     @Override
     public List<Member> members() {
-        return members;
+        return list.members();
+    }
+
+    @Override
+    public MemberList memberList() {
+        return list;
+    }
+
+    @Override
+    public void setMembers(MemberList list) {
+        this.list = list;
     }
 
     @Override

@@ -77,6 +77,11 @@ final class Absences {
             found.put(Groups.name(Groups.CONTROL), "has no leader, so streams get no ticks");
         }
         for (int group : groups.current(shards).toArray()) {
+            if (group != Groups.CONTROL
+                    && groups.leader(group).isEmpty()
+                    && groups.foundersFor(Groups.shardOf(group)).isEmpty()) {
+                found.put(Groups.name(group), "cannot be renewed: too few servers are up with disks that work");
+            }
             List<Integer> absent = groups.absentFrom(group);
             if (!absent.isEmpty()) {
                 found.putIfAbsent(

@@ -17,7 +17,7 @@ final class SimulatedMoves implements Moves.Leader {
     private final World world;
     private final Moves moves;
 
-    /** The voters once the joiner has caught up, which takes at least until {@link #caughtUpMillis}. Null if none is catching up. */
+    /** The voters once the joiners have caught up, which takes at least until {@link #caughtUpMillis}. Null if none is catching up. */
     private List<Integer> staged;
 
     private double caughtUpMillis;
@@ -40,7 +40,9 @@ final class SimulatedMoves implements Moves.Leader {
     /** Only while the reign can commit. */
     void tend() {
         long now = world.millis();
-        if (staged != null && now >= caughtUpMillis && keptUpMillis(joining().getFirst()) >= 0) {
+        if (staged != null
+                && now >= caughtUpMillis
+                && joining().stream().allMatch(joiner -> keptUpMillis(joiner) >= 0)) {
             List<Integer> voters = staged;
             staged = null;
             end(group.changeVoters(voters));

@@ -157,8 +157,17 @@ public final class TargetPlacement {
             able.remove(next);
             founders.add(next);
         }
-        // A majority of fewer would put a position on fewer disks than promised.
-        return founders.size() < Math.min(replicas - 1, liveness.members().size()) ? List.of() : List.copyOf(founders);
+        int majority = replicas / 2 + 1;
+        if (founders.size() < Math.min(majority, liveness.members().size())) {
+            return List.of();
+        }
+        // Two of three voters are a majority, so three would put a position on fewer disks than five promise.
+        wanted.stream()
+                .filter(server -> founders.stream().noneMatch(run -> run.server() == server))
+                .findFirst()
+                .filter(_ -> founders.size() / 2 + 1 < majority)
+                .ifPresent(server -> founders.add(Run.absent(server)));
+        return List.copyOf(founders);
     }
 
     /** Whether the placement takes the server for available, as it does for a while after it has gone down. */
@@ -174,6 +183,11 @@ public final class TargetPlacement {
     /** Whether it has been down for so long that its replicas move. */
     boolean isGivenUp(int server) {
         return givenUp.contains(server) && !liveness.isUp(server);
+    }
+
+    /** Whether it is retiring as well, so that no group should keep a slot for it. */
+    public boolean isGoneForGood(int server) {
+        return retiring.contains(server) && isGivenUp(server);
     }
 
     /** How long a shard waits for a replica before another takes its place. */

@@ -5,7 +5,7 @@ import io.tailwatch.consensus.placement.KeptGroups;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A server catches up one new replica at a time in each lane, so that moves make no tick late. Thread-safe. */
+/** A server catches up new replicas of one group at a time in each lane, so that moves make no tick late. Thread-safe. */
 public final class CatchUpLimit {
     /** The control group's few bytes wait for no shard, and no shard waits for a generation that has been succeeded. */
     enum Lane {

@@ -9,6 +9,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.KeptShards;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.consensus.ShardRange;
+import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +55,33 @@ class GenerationsTest {
             assertThat(survivor.current(1)).containsExactly(Groups.CONTROL, NEXT);
             assertThat(cluster.tally(old.get(2), SHARD).count()).isEqualTo(3);
             await("all are ready", () -> cluster.all().stream().allMatch(RatisGroups::ready));
+        }
+    }
+
+    @Test
+    void threeServersOfFiveBeginAGenerationThatTheOthersJoinWhenTheyReturn() {
+        try (var cluster = new TestCluster(folder, 5, 1, WHOLE_LOG, Schedule.WALL, 5)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 10);
+            cluster.stop(3, 4);
+            List<Run> runs = cluster.runsOf(0, 1, 2);
+            await("three founders", () -> {
+                List<Run> offered = cluster.get(0).foundersFor(0);
+                return offered.size() == 4
+                        && offered.containsAll(runs)
+                        && cluster.get(0).runOf(3).isEmpty()
+                        && cluster.get(0).runOf(4).isEmpty();
+            });
+            var named = both(cluster.get(0).foundersFor(0));
+
+            cluster.host(named, 0, 1, 2);
+            cluster.commit(NEXT, 3, 10);
+            assertThat(cluster.get(cluster.leader(NEXT)).replica(NEXT).voters()).hasSize(4);
+
+            cluster.start(3, 4);
+            cluster.host(named, 3, 4);
+            cluster.awaitWhole(NEXT, 0, 1, 2, 3, 4);
+            assertThat(cluster.tally(3, NEXT).count()).isEqualTo(3);
         }
     }
 
