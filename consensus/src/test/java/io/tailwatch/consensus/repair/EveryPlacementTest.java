@@ -68,7 +68,7 @@ class EveryPlacementTest {
     @ParameterizedTest
     @CsvSource({"------, 3", "------, 4", "abccab, 2", "abccab, 3"})
     void eitherOfTwoDeadServersCanRetireFirst(String zones, int retiring) {
-        var cluster = new SteeredCluster(zones, 5);
+        var cluster = new PlacedCluster(zones, 5);
         Set<Integer> dead = zones.startsWith("-") ? Set.of(3, 4) : Set.of(2, 3);
         cluster.lose(dead);
         cluster.giveUpTheLost();
@@ -84,7 +84,7 @@ class EveryPlacementTest {
 
     @Test
     void threeServersBeginAGenerationWhoseMajorityIsThree() {
-        var cluster = new SteeredCluster("-----", 3);
+        var cluster = new PlacedCluster("-----", 3);
         cluster.change("-----", 5, Set.of());
         cluster.lose(Set.of(0, 1));
 
@@ -96,11 +96,11 @@ class EveryPlacementTest {
         assertThat(cluster.foundersFor(0)).isEmpty();
     }
 
-    private static void inEveryCluster(int least, int most, int replicas, BiConsumer<SteeredCluster, String> change) {
+    private static void inEveryCluster(int least, int most, int replicas, BiConsumer<PlacedCluster, String> change) {
         IntStream.rangeClosed(least, most).boxed().flatMap(EveryPlacementTest::clusters).toList().parallelStream()
                 .forEach(zones -> {
                     try {
-                        check(new SteeredCluster(zones, replicas), cluster -> change.accept(cluster, zones));
+                        check(new PlacedCluster(zones, replicas), cluster -> change.accept(cluster, zones));
                     } catch (AssertionError broken) {
                         throw new AssertionError("in " + zones + ": " + broken.getMessage(), broken);
                     }
@@ -131,7 +131,7 @@ class EveryPlacementTest {
                 .collect(Collectors.joining());
     }
 
-    private static void check(SteeredCluster cluster, Consumer<SteeredCluster> change) {
+    private static void check(PlacedCluster cluster, Consumer<PlacedCluster> change) {
         List<Stage> before = IntStream.range(0, cluster.groups)
                 .mapToObj(group -> new Stage(group, cluster.wanted(group)))
                 .toList();
@@ -157,7 +157,7 @@ class EveryPlacementTest {
     }
 
     /** A zone of each size, and two servers: of one zone, and of two. */
-    private static Set<Set<Integer>> losses(SteeredCluster cluster) {
+    private static Set<Set<Integer>> losses(PlacedCluster cluster) {
         List<Integer> servers = cluster.servers();
         Collection<Set<Integer>> zones = servers.stream()
                 .collect(Collectors.groupingBy(cluster.zones()::nameOf, Collectors.toSet()))
@@ -169,7 +169,7 @@ class EveryPlacementTest {
         return losses;
     }
 
-    private static void checkRenewal(SteeredCluster cluster) {
+    private static void checkRenewal(PlacedCluster cluster) {
         for (int shard = 0; shard < cluster.groups - 1; shard++) {
             List<Integer> founders =
                     cluster.foundersFor(shard).stream().map(Run::server).toList();
@@ -179,7 +179,7 @@ class EveryPlacementTest {
     }
 
     /** As the servers have just gone, when they have been given up, and when they are back. */
-    private static void checkRepair(SteeredCluster cluster, List<Stage> stages) {
+    private static void checkRepair(PlacedCluster cluster, List<Stage> stages) {
         List<Stage> waiting = settle(cluster, stages);
         cluster.giveUpTheLost();
         List<Stage> repaired = settle(cluster, waiting);
@@ -201,7 +201,7 @@ class EveryPlacementTest {
         var _ = settle(cluster, repaired);
     }
 
-    private static List<Stage> settle(SteeredCluster cluster, List<Stage> stages) {
+    private static List<Stage> settle(PlacedCluster cluster, List<Stage> stages) {
         return stages.stream()
                 .map(stage -> new Stage(stage.group, follow(cluster, stage).getLast()))
                 .distinct()
@@ -209,7 +209,7 @@ class EveryPlacementTest {
     }
 
     /** Checks each step from those voters on. */
-    private static List<List<Integer>> follow(SteeredCluster cluster, Stage start) {
+    private static List<List<Integer>> follow(PlacedCluster cluster, Stage start) {
         List<List<Integer>> course = cluster.course(start.group, start.voters);
         List<Integer> wanted = cluster.wanted(start.group);
         boolean allUp = cluster.servers().stream().allMatch(cluster::isUp);
@@ -247,7 +247,7 @@ class EveryPlacementTest {
         return course;
     }
 
-    private static boolean zoneCommitsAlone(SteeredCluster cluster, List<Integer> voters) {
+    private static boolean zoneCommitsAlone(PlacedCluster cluster, List<Integer> voters) {
         return cluster.zones().sizes(voters).getFirst() > voters.size() / 2;
     }
 

@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The real placement and {@link Moves} of a cluster with a shard for each founder, in which every step succeeds at once. */
-final class SteeredCluster {
+final class PlacedCluster {
     private static final Duration REPLACE_AFTER = Duration.ofSeconds(24);
     private static final int MOST_STEPS = 20;
 
@@ -33,7 +33,7 @@ final class SteeredCluster {
     private long now;
 
     /** @param zones a letter for each server's zone, or a dash for none */
-    SteeredCluster(String zones, int replicas) {
+    PlacedCluster(String zones, int replicas) {
         var config = new ClusterConfig(
                         ClusterConfig.FORMAT, "test", members(zones), zones.length(), 6, Schedule.MANUAL, "cost")
                 .withReplicas(replicas);
