@@ -174,11 +174,16 @@ final class Shipments {
             Integer first = firsts.putIfAbsent(position.vehicle(), i);
             if (first != null
                     && position.millis() > positions.get(first).millis()
-                    && Objects.equals(position.name(), positions.get(first).name())) {
+                    && !namesClash(position, positions.get(first))) {
                 Collections.swap(positions, first, i);
             }
         }
         return positions;
+    }
+
+    /** Of two names with one number the later is refused. The number itself means the same device as either. */
+    private static boolean namesClash(Position one, Position other) {
+        return one.name() != null && other.name() != null && !one.name().equals(other.name());
     }
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions, Consumer<Receipt> soFar) {

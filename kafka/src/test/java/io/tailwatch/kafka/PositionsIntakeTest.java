@@ -2,6 +2,7 @@ package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import java.io.IOException;
 import java.util.List;
@@ -51,6 +52,17 @@ class PositionsIntakeTest {
             cluster.proxy = method -> 200;
             worker.drain();
             assertThat(cluster.saved).hasSize(1);
+        }
+    }
+
+    @Test
+    void theNewestOfATickCountsThoughOneHasTheNameAndAnotherItsNumber() throws InterruptedException {
+        String fix = "{'device':'%s','time':%d,'edge':%d,'offset_m':1}";
+        try (StubWorker worker = worker(Map.of())) {
+            worker.write(0, NOW, "older", fix.formatted("cab", OLDEST_OPEN * 1000 + 100, 3));
+            worker.write(0, NOW, "newer", fix.formatted(Names.number("cab"), OLDEST_OPEN * 1000 + 300, 4));
+            worker.drain();
+            assertThat(cluster.batches).isNotEmpty().allMatch(batch -> batch.edgeIds()[0] == 4);
         }
     }
 

@@ -118,8 +118,8 @@ record CheckedPositions(
     }
 
     CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares) {
-        return new CheckedPositions(
-                tick, vehicles, points, names, details, FixTimes.arrange(batch, points, batchTime, shares));
+        FixTimes own = FixTimes.arrange(batch, points, batchTime, shares);
+        return new CheckedPositions(tick, vehicles, points, own.arranged(names), details, own);
     }
 
     private static long checked(long tick) {

@@ -3,19 +3,24 @@ package io.tailwatch.gateway.http.positions;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.roads.Point;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * What a batch's own times decide. A fix that is too old is kept from the log. Of a vehicle's other fixes the newest counts. The log saves
- * the first that it is given, so that one and the newest change places on the way there, and their outcomes change back. So a repeat
- * gets the same outcomes.
+ * the first that it can, so it is given them newest first, and their outcomes change back. So a repeat gets the same outcomes.
  */
 final class FixTimes {
     static final FixTimes NONE = new FixTimes(new BatchTime(0, Schedule.MANUAL, BatchTime.STRICT), new double[0]);
@@ -23,7 +28,9 @@ final class FixTimes {
     private final BatchTime batchTime;
     private final double[] shares;
     private final BitSet tooOld = new BitSet(0);
-    private final Int2IntMap newestByFirst = new Int2IntOpenHashMap(0);
+
+    /** For each position that the log is given, its index as sent. Empty if none has moved. */
+    private int[] origins = {};
 
     private FixTimes(BatchTime batchTime, double[] shares) {
         this.batchTime = batchTime;
@@ -31,7 +38,7 @@ final class FixTimes {
     }
 
     /**
-     * Changes the points to those for the log. A fix without a time is compared with none, so the earlier of those two counts.
+     * Changes the points to those for the log. A fix without a time is compared with none, and keeps its place.
      *
      * @param shares each position's {@link OwnTime#shareOfTick}
      */
@@ -39,46 +46,66 @@ final class FixTimes {
         FixTimes times = new FixTimes(batchTime, shares);
         Long2IntMap firstByVehicle = new Long2IntOpenHashMap(points.length);
         firstByVehicle.defaultReturnValue(-1);
+        Int2ObjectMap<IntList> rivalsByFirst = new Int2ObjectOpenHashMap<>(0);
         for (int i = 0; i < points.length; i++) {
-            if (points[i] != Point.NONE && batchTime.isTooOld(shares[i])) {
+            if (points[i] == Point.NONE || Double.isNaN(shares[i])) {
+                continue;
+            }
+            if (batchTime.isTooOld(shares[i])) {
                 points[i] = Point.NONE;
                 times.tooOld.set(i);
+                continue;
             }
-            int first = points[i] == Point.NONE ? -1 : firstByVehicle.putIfAbsent(batch.vehicles()[i], i);
-            if (first >= 0
-                    && Objects.equals(batch.name(first), batch.name(i))
-                    && times.isBetter(shares[i], shares[times.newestByFirst.getOrDefault(first, first)])) {
-                times.newestByFirst.put(first, i);
+            int first = firstByVehicle.putIfAbsent(batch.vehicles()[i], i);
+            if (first >= 0) {
+                rivalsByFirst
+                        .computeIfAbsent(first, _ -> IntArrayList.of(first))
+                        .add(i);
             }
         }
-        for (Int2IntMap.Entry pair : times.newestByFirst.int2IntEntrySet()) {
-            long older = points[pair.getIntKey()];
-            points[pair.getIntKey()] = points[pair.getIntValue()];
-            points[pair.getIntValue()] = older;
+        if (!rivalsByFirst.isEmpty()) {
+            times.origins = IntStream.range(0, points.length).toArray();
+            rivalsByFirst.values().forEach(rivals -> times.putBestFirst(rivals, batch));
+            long[] sent = points.clone();
+            Arrays.setAll(points, i -> sent[times.origins[i]]);
         }
         return times;
+    }
+
+    /** Of two names with one number the later is refused, so its fixes stay behind. */
+    private void putBestFirst(IntList rivals, PositionBatch batch) {
+        String firstName = rivals.intStream()
+                .mapToObj(batch::name)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        IntList sorted = new IntArrayList(rivals);
+        sorted.sort(
+                Comparator.comparing((Integer i) -> batch.name(i) != null && !Objects.equals(batch.name(i), firstName))
+                        .thenComparing(i -> !batchTime.includes(shares[i]))
+                        .thenComparingDouble(i -> -shares[i]));
+        for (int i = 0; i < rivals.size(); i++) {
+            origins[rivals.getInt(i)] = sorted.getInt(i);
+        }
+    }
+
+    /** Each name goes with its point, so that one which is refused takes no other's place with it. */
+    VehicleNames arranged(VehicleNames sent) {
+        return origins.length == 0 ? sent : sent.select(origins);
     }
 
     boolean isStrict() {
         return batchTime.isStrict();
     }
 
-    private boolean isBetter(double share, double other) {
-        if (Double.isNaN(share) || Double.isNaN(other)) {
-            return false;
-        }
-        return batchTime.includes(share) == batchTime.includes(other) ? share > other : batchTime.includes(share);
-    }
-
     /** Turns the outcomes of the arranged points into those of the fixes that were sent. */
     byte[] asSent(byte[] outcomes) {
-        if (newestByFirst.isEmpty() && tooOld.isEmpty()) {
+        if (origins.length == 0 && tooOld.isEmpty()) {
             return outcomes;
         }
         byte[] sent = outcomes.clone();
-        for (Int2IntMap.Entry pair : newestByFirst.int2IntEntrySet()) {
-            sent[pair.getIntKey()] = outcomes[pair.getIntValue()];
-            sent[pair.getIntValue()] = outcomes[pair.getIntKey()];
+        for (int i = 0; i < origins.length; i++) {
+            sent[origins[i]] = outcomes[i];
         }
         tooOld.stream().forEach(index -> sent[index] = Outcome.LATE.code());
         return sent;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
@@ -77,6 +78,23 @@ class LatestPlacesTest {
         assertThat(api.get("/v1/vehicles/cab/path").json().findValues("offset_m"))
                 .extracting(JsonNode::asInt)
                 .isEqualTo(saved < 0 ? List.of() : List.of(saved));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void theNewestCountsThoughOneHasTheNameAndAnotherItsNumber(boolean nameFirst, boolean strict) {
+        List<String> ids = List.of("'cab'", "'" + Names.number("cab") + "'");
+        String fix = "{'vehicle':%s,'edge':17,'offset_m':%d,'time':%d}";
+        String older = fix.formatted(ids.get(nameFirst ? 0 : 1), 1, TICK * 1000 + 100);
+        String newer = fix.formatted(ids.get(nameFirst ? 1 : 0), 2, TICK * 1000 + 300);
+        String envelope = strict ? "'tick':" + TICK : "'max_age_ms':6000";
+
+        var reply = api.send("POST", "/v1/positions", "{" + envelope + ",'positions':" + List.of(older, newer) + "}");
+
+        assertThat(outcomes(reply.json())).isEqualTo("conflict accepted");
+        assertThat(api.get("/v1/vehicles/cab/path").json().findValues("offset_m"))
+                .extracting(JsonNode::asInt)
+                .containsExactly(2);
     }
 
     @Test
