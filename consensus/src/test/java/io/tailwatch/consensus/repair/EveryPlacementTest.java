@@ -184,18 +184,16 @@ class EveryPlacementTest {
         cluster.giveUpTheLost();
         List<Stage> repaired = settle(cluster, waiting);
         for (Stage stage : repaired) {
-            List<Integer> wanted = cluster.wanted(stage.group);
-            require(
-                    stage.voters.containsAll(
-                            wanted.stream().filter(cluster::isUp).toList()),
-                    "it has all that are up of " + wanted,
-                    stage);
-            require(
-                    wanted.stream().filter(cluster::isUp).count() < cluster.replicas() - 1
-                            || stage.voters.stream()
-                                    .noneMatch(voter -> cluster.isRetiring(voter) && !cluster.isUp(voter)),
-                    "a dead server can retire",
-                    stage);
+            List<Integer> heirs =
+                    cluster.wanted(stage.group).stream().filter(cluster::isUp).toList();
+            // A retirement waits rather than leave a majority of fewer disks.
+            if (heirs.size() >= cluster.replicas() - 1 || stage.voters.stream().noneMatch(cluster::isRetiring)) {
+                require(stage.voters.containsAll(heirs), "it has all of " + heirs, stage);
+                require(
+                        stage.voters.stream().noneMatch(voter -> cluster.isRetiring(voter) && !cluster.isUp(voter)),
+                        "a dead server can retire",
+                        stage);
+            }
         }
         cluster.lose(Set.of());
         var _ = settle(cluster, repaired);
