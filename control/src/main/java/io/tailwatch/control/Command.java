@@ -161,8 +161,19 @@ public sealed interface Command {
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}
 
-    /** Keeps ended queries for at least this many ticks. It is an entry, so that older ones apply as they did. */
-    record KeepEnded(int ticks) implements Command {}
+    /**
+     * Keeps ended queries for at least this many ticks. Every leader begins with it. It is an entry, so that older ones
+     * apply as they did.
+     *
+     * @param rules the revision of the rules by which later entries apply; 0 in the logs of releases up to 0.7.0
+     */
+    record KeepEnded(int ticks, int rules) implements Command {
+        static final int NEWEST_RULES = 1;
+
+        public KeepEnded(int ticks) {
+            this(ticks, NEWEST_RULES);
+        }
+    }
 
     /**
      * Raises the version to this one and the state's lead, unless it is past that. The leader begins every entry with one.

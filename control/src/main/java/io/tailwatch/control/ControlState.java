@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
  * @param version rises with every command: by one, or by a {@link Command.Leap}
  * @param lead how far wrong clocks have put the versions ahead of the time
  * @param endedKeptTicks see {@link Command.KeepEnded}
+ * @param rules see {@link Command.KeepEnded}
  * @param recentlyFixed wall clock: the last few values of {@link ClusterState#fixedThrough}, oldest first
  */
 record ControlState(
@@ -24,12 +25,15 @@ record ControlState(
         long lead,
         ClusterState clusterState,
         int endedKeptTicks,
+        int rules,
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries,
         Rows rows,
         CopyProgress copied) {
-    private static final int FORMAT = 10;
+    private static final int FORMAT = 11;
+
+    private static final int FIRST_WITH_RULES = 11;
 
     private static final int FIRST_WITH_ROWS = 10;
 
@@ -49,6 +53,7 @@ record ControlState(
                 0,
                 ClusterState.founding(config),
                 0,
+                0,
                 List.of(),
                 RecentChanges.NONE,
                 QueryTable.EMPTY,
@@ -58,7 +63,7 @@ record ControlState(
 
     ControlState with(ClusterState changed) {
         return new ControlState(
-                manual, version, lead, changed, endedKeptTicks, recentlyFixed, changes, queries, rows, copied);
+                manual, version, lead, changed, endedKeptTicks, rules, recentlyFixed, changes, queries, rows, copied);
     }
 
     /** The next id that has a query or a stored row. */
@@ -87,6 +92,7 @@ record ControlState(
         long expectedBytes = 4096 + 32 * load().held() + load().extraBytes() / 3 + 10L * changes.size();
         ByteWriter out = header.apply(new ByteWriter(Math.toIntExact(expectedBytes)))
                 .unsigned(FORMAT)
+                .unsigned(rules)
                 .signed(copied.begun())
                 .signed(copied.whole())
                 .text(copied.lineage())
@@ -112,6 +118,7 @@ record ControlState(
             throw new BadInputException("the control state has format %d; this release reads %d to %d"
                     .formatted(format, OLDEST_FORMAT, FORMAT));
         }
+        int rules = format >= FIRST_WITH_RULES ? in.unsignedInt() : 0;
         CopyProgress copied =
                 format >= FIRST_WITH_COPIES ? new CopyProgress(in.signed(), in.signed(), in.text()) : CopyProgress.NONE;
         long lead = format >= FIRST_WITH_LEAD ? in.unsigned() : 0;
@@ -126,6 +133,16 @@ record ControlState(
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
         return new ControlState(
-                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries, rows, copied);
+                manual,
+                version,
+                lead,
+                clusterState,
+                endedKeptTicks,
+                rules,
+                recentlyFixed,
+                changes,
+                queries,
+                rows,
+                copied);
     }
 }

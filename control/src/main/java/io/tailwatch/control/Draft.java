@@ -21,6 +21,7 @@ final class Draft {
     long lead;
     ClusterState clusterState;
     int endedKeptTicks;
+    int rules;
     List<Long> recentlyFixed;
     RecentChanges changes;
     QueryTable queries;
@@ -33,6 +34,7 @@ final class Draft {
         lead = before.lead();
         clusterState = before.clusterState();
         endedKeptTicks = before.endedKeptTicks();
+        rules = before.rules();
         recentlyFixed = before.recentlyFixed();
         changes = before.changes();
         queries = before.queries();
@@ -47,6 +49,7 @@ final class Draft {
                 lead,
                 clusterState,
                 endedKeptTicks,
+                rules,
                 recentlyFixed,
                 changes,
                 queries.settled(),
@@ -111,7 +114,7 @@ final class Draft {
             bringQueriesForward(clusterState.firstOfDate(tick));
         }
         clusterState = clusterState.fixing(tick);
-        clusterState = clusterState.with(clusterState.generations().forgettingBefore(tick - queriesKeptTicks()));
+        Forgetting.ofGenerations(this, tick);
         queries = queries.fixing(tick);
     }
 

@@ -5,7 +5,7 @@ import io.tailwatch.model.Query;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Drops old queries, changes and rows, a bounded number with each command. */
+/** Drops old queries, changes, rows and generations, a bounded number with each command. */
 final class Forgetting {
     /** On the wall clock, no query is kept longer only because there are few: each names a rider. */
     static final int SPARE_KEPT_TICKS = 3600;
@@ -17,12 +17,7 @@ final class Forgetting {
 
     static void ofQueries(Draft draft) {
         int kept = draft.queriesKeptTicks();
-        List<Long> fixed = draft.recentlyFixed;
-        if (!draft.manual && (fixed.isEmpty() || fixed.getLast() < draft.fixedThrough())) {
-            draft.recentlyFixed = Stream.concat(fixed.stream(), Stream.of(draft.fixedThrough()))
-                    .skip(Math.max(0, fixed.size() - kept))
-                    .toList();
-        }
+        countFixedTick(draft);
         long before = ticksAgo(draft, kept);
         draft.queries = draft.queries.forgettingEndedBefore(
                 before,
@@ -32,6 +27,15 @@ final class Forgetting {
                 MOST_FORGOTTEN,
                 (query, table) -> leaveRow(draft, query, table));
         draft.changes = draft.changes.forgettingBefore(ticksAgo(draft, Draft.ENDED_KEPT_TICKS), MOST_FORGOTTEN);
+    }
+
+    /** With the layouts that they belong to. They answer repeats and exports for as long as their ticks' queries are kept. */
+    static void ofGenerations(Draft draft, long fixedTick) {
+        int kept = draft.queriesKeptTicks();
+        countFixedTick(draft);
+        long before = draft.rules == 0 ? fixedTick - kept : ticksAgo(draft, kept);
+        draft.clusterState =
+                draft.clusterState.with(draft.clusterState.generations().forgettingBefore(before));
     }
 
     /** No command ends a query that runs out, so its row's hour begins here. */
@@ -55,6 +59,15 @@ final class Forgetting {
         boolean isBeingRestored = draft.tenure().role() == Tenure.Role.FOLLOWING && draft.fixedThrough() < 0;
         if (!isBeingRestored && !draft.rows.restored().isRecentAt(draft.rows.now())) {
             draft.rows = draft.rows.sweeping(draft.queries, draft.version);
+        }
+    }
+
+    private static void countFixedTick(Draft draft) {
+        List<Long> fixed = draft.recentlyFixed;
+        if (!draft.manual && (fixed.isEmpty() || fixed.getLast() < draft.fixedThrough())) {
+            draft.recentlyFixed = Stream.concat(fixed.stream(), Stream.of(draft.fixedThrough()))
+                    .skip(Math.max(0, fixed.size() - draft.queriesKeptTicks()))
+                    .toList();
         }
     }
 

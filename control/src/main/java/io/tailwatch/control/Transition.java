@@ -66,7 +66,10 @@ final class Transition {
             case Command.NoteRefusal(long firstId, long since) ->
                 draft.noteChange(RecentChanges.keyOfRefusal(firstId), since);
             case Command.Fix(long tick) -> draft.fix(tick);
-            case Command.KeepEnded(int ticks) -> draft.endedKeptTicks = ticks;
+            case Command.KeepEnded(int ticks, int rules) -> {
+                draft.endedKeptTicks = ticks;
+                draft.rules = rules;
+            }
             case Command.Leap leap -> leap(leap);
             case Command.Name name -> draft.clusterState = draft.clusterState.naming(name);
             case Command.Publish publish -> draft.clusterState = draft.clusterState.publishing(publish);

@@ -3,6 +3,7 @@ package io.tailwatch.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.log.Layout;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
@@ -13,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tick without a fault may cost no position and no result, so every run also shows that of resharding itself. */
 class ReshardingTest {
@@ -90,6 +93,27 @@ class ReshardingTest {
             assertThat(crew.cluster.ids()).noneMatch(id -> crew.cluster.consensus.hasFiles(id, 1));
             crew.cluster.servers().forEach(server -> injector.inject(Fault.CRASH, server, 1000));
             crew.world.run(5000);
+        }));
+    }
+
+    @Test
+    void soDoesOneWhoseTicksCloseOverAMinuteAfterTheyEnd() {
+        long closeDelayMillis = 70_000;
+        Simulation.pass(new Scenario(1, 3, 2, 3, false, 4, new Scenario.Script() {
+            @Override
+            public void play(Crew crew, Injector injector) {
+                grow(crew, injector);
+                grow(crew, injector);
+                crew.world.run(120_000 + 2.0 * closeDelayMillis);
+
+                assertThat(crew.cluster.layouts().abandoned()).isZero();
+                assertThat(crew.cluster.layouts().lasting().count()).isEqualTo(5);
+            }
+
+            @Override
+            public Schedule wallClock() {
+                return new Schedule(false, 1000, closeDelayMillis);
+            }
         }));
     }
 

@@ -211,8 +211,10 @@ public final class Resharder {
         }
         boolean isStuck = survey != null
                 && survey.firstShard == layout.firstShard()
-                && parts.nanos.getAsLong() - survey.sinceNanos > STUCK.toNanos();
-        return isStuck || state.fixedThrough() - layout.copiedFrom() > ticksToCopy() + ticksIn(OVERDUE)
+                && parts.nanos.getAsLong() - survey.sinceNanos > STUCK.toNanos()
+                // No tick can be copied before it closes.
+                && parts.clock.millisSinceClose(survey.tick) > STUCK.toMillis();
+        return isStuck || parts.clock.closed() - layout.copiedFrom() > ticksToCopy() + ticksIn(OVERDUE)
                 ? Optional.of("the new ones do not keep up")
                 : Optional.empty();
     }

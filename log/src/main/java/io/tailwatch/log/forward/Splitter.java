@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Deals requests' valid positions to their shards, in order, and gives the shards' outcomes back. Not thread-safe. */
-final class Splitter {
+public final class Splitter {
     /** A batch ends once its names take this much, so that it fits in an entry. */
     private static final int NAME_BYTES = 1 << 20;
 
@@ -29,6 +29,11 @@ final class Splitter {
         names = new VehicleNames.Builder[shards];
         Arrays.setAll(names, _ -> new VehicleNames.Builder());
         counts = new int[shards];
+    }
+
+    /** For positions that are all of one shard: batches that each fit in an entry. */
+    public static List<PackedPositions> batchesOf(Save save) {
+        return new Splitter(1).split(List.of(save)).getFirst();
     }
 
     /** Each shard's batches. Neighbouring requests of one tick share them. */

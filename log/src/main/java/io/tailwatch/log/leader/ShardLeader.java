@@ -54,7 +54,7 @@ public final class ShardLeader {
         NO_DISK
     }
 
-    /** Publishing alone is worth an entry once it lets this many ticks go. */
+    /** On the manual clock, publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
 
     /** Numbering, writing and applying so many positions takes a few milliseconds. */
@@ -169,7 +169,7 @@ public final class ShardLeader {
         decide();
         ShardMachine machine = parts.replicas().get(group);
         Futures.when(
-                commit(new Entry(sealed, false, parts.clock().published(), List.of())),
+                commit(new Entry(sealed, false, parts.clock().released(), List.of())),
                 (_, failure) -> waiting.forEach(reader -> {
                     if (failure == null && machine != null) {
                         reader.complete(machine);
@@ -344,7 +344,7 @@ public final class ShardLeader {
     }
 
     private void propose(long sealThrough, PositionTable table) {
-        pending.commit(sealThrough, parts.clock().published(), table, this::commit);
+        pending.commit(sealThrough, parts.clock().released(), table, this::commit);
         pending = new PendingEntry();
     }
 
@@ -423,7 +423,12 @@ public final class ShardLeader {
         return leading
                 && !parts.liveness().mayBeAhead()
                 && !sealIsPutOff
-                && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
+                && ((awaitsSeal(closed) && sealed < closed) || owesRelease());
+    }
+
+    /** On the wall clock a group ages by its entries, so one that seals no more still makes one for each tick. */
+    private boolean owesRelease() {
+        return parts.clock().released() - (parts.clock().manual() ? RELEASE_TICKS : 1) >= published;
     }
 
     private void putOffSeal(Duration wait) {

@@ -52,9 +52,17 @@ public final class TickClock {
         return manual() || millisSinceClose(closed() + 1) >= STANDSTILL_MILLIS;
     }
 
-    /** The newest tick whose results may have gone out, or -1. The log keeps what later and resumable results need. */
+    /** The newest tick whose results may have gone out, or -1. */
     public long published() {
         return manual() ? published : closed();
+    }
+
+    /**
+     * The tick that the log ages by: it keeps what later and resumable results need. Like the control group's memory of
+     * queries and generations, it stands still while no tick is fixed.
+     */
+    public long released() {
+        return manual() ? published : Math.min(closed(), lease.fixedThrough());
     }
 
     /** The Unix time that is so long after the tick's close, or {@link #NEVER}. */

@@ -66,10 +66,12 @@ public final class Retention {
     /**
      * Takes each entry's seal. An outage is covered by one seal however long it lasts, and later ones come a tick
      * apart. So the outcomes that could be asked for when it began stay until a minute's worth of seals have followed.
+     * A group that has sealed its last tick counts its successor's, which are the published ones.
      */
     void observe(long sealed, long published) {
-        if (recentSeals.isEmpty() || sealed > recentSeals.getLast()) {
-            recentSeals.addLast(sealed);
+        long reached = Math.max(sealed, published);
+        if (recentSeals.isEmpty() || reached > recentSeals.getLast()) {
+            recentSeals.addLast(reached);
             if (recentSeals.size() > sealsRemembered) {
                 recentSeals.removeFirst();
             }

@@ -5,6 +5,7 @@ import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
+import io.tailwatch.log.forward.Splitter;
 import io.tailwatch.log.leader.ShardLeader;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.read.PathQuestion;
@@ -13,13 +14,14 @@ import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.runtime.Priority;
-import java.util.ArrayList;
+import io.tailwatch.transport.Failures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the old layout's sealed ticks, one at a time, into the new shards that this server leads. A tick is sealed only once
@@ -29,8 +31,10 @@ public final class Filler {
     /** Of a tick that could not be read or saved. */
     private static final long RETRY_NANOS = 100_000_000;
 
-    /** With the longest names, a batch still fits in an entry. */
-    private static final int BATCH_POSITIONS = 8192;
+    /** A copy that has failed so many times in a row is worth a line in the log. */
+    private static final int NOTABLE_FAILURES = 50;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
 
     private final LogParts parts;
     private final SliceReads reads;
@@ -40,6 +44,9 @@ public final class Filler {
 
     /** By group, the read of the tick that is being copied. */
     private final Map<Integer, CompletableFuture<?>> underWay = new HashMap<>();
+
+    /** By group, since its last copy. */
+    private final Map<Integer, Integer> failures = new HashMap<>();
 
     private long retryAtNanos;
 
@@ -93,9 +100,17 @@ public final class Filler {
         parts.loop().when(saved, (isWhole, failure) -> {
             underWay.remove(group);
             if (failure == null && isWhole) {
+                failures.remove(group);
                 onCopied.run();
                 tend();
             } else {
+                if (failures.merge(group, 1, Integer::sum) == NOTABLE_FAILURES) {
+                    LOG.warn(
+                            "Tick {} cannot be copied into {}: {}",
+                            tick,
+                            Groups.name(group),
+                            failure == null ? "not all of it was saved" : Failures.cause(failure));
+                }
                 retryAtNanos = parts.nanos() + RETRY_NANOS;
             }
         });
@@ -110,12 +125,6 @@ public final class Filler {
     }
 
     private static List<PackedPositions> pack(long tick, TickPositions positions) {
-        var all = new Save(tick, positions.vehicles(), positions.points(), positions.names());
-        List<PackedPositions> batches = new ArrayList<>();
-        for (int from = 0; from < all.count(); from += BATCH_POSITIONS) {
-            batches.add(all.pack(IntStream.range(from, Math.min(all.count(), from + BATCH_POSITIONS))
-                    .toArray()));
-        }
-        return batches;
+        return Splitter.batchesOf(new Save(tick, positions.vehicles(), positions.points(), positions.names()));
     }
 }

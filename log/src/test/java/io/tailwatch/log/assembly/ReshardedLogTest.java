@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,6 +69,46 @@ class ReshardedLogTest {
             VehicleNames names = table.holders(CUT_AT - 1, own).names();
             assertThat(IntStream.range(0, own.length)).allMatch(i -> isNameOf(names, i, own[i]));
         }
+    }
+
+    @Test
+    void aTickOfTheLongestNamesIsCopiedToo() {
+        List<String> crowd = IntStream.range(0, 15_000)
+                .mapToObj(i -> "🚕".repeat(250) + i)
+                .filter(name -> NEW.shardOf(Names.number(name)) == 2)
+                .toList();
+        for (List<String> some :
+                crowd.stream().gather(Gatherers.windowFixed(500)).toList()) {
+            assertThat(cluster.await(save(FIRST + 2, 1, some))).containsOnly(ACCEPTED);
+        }
+        driveThrough(CUT_AT + 1);
+
+        assertThat(sealed(2)).isEqualTo(CUT_AT);
+        assertThat(cluster.replica(2, CUT.newestGroup(2)).table().vehicleCount())
+                .isGreaterThan(crowd.size());
+    }
+
+    @Test
+    void anOldShardsTicksExpireWithThoseOfTheNewOnes() {
+        driveThrough(CUT_AT + 2);
+        show(WHOLE);
+
+        for (int tick = 0; tick < 260; tick++) {
+            cluster.advance(1000);
+            long ofTheNew = cluster.replica(0, CUT.newestGroup(3)).table().retainedFrom();
+            assertThat(cluster.replica(0, Groups.of(0, 0)).table().retainedFrom())
+                    .isEqualTo(ofTheNew);
+        }
+        assertThat(cluster.replica(0, Groups.of(0, 0)).table().retainedFrom()).isGreaterThan(CUT_AT);
+    }
+
+    @Test
+    void andNoneExpiresWhileTheControlGroupFixesNoTick() {
+        driveThrough(CUT_AT + 2);
+        cluster.servers.forEach(server -> server.clock.grant(new Lease(CUT_AT + 2, WHOLE, Tenure.FOUNDER)));
+        cluster.advance(300_000);
+
+        assertThat(cluster.await(save(CUT_AT - 1, CUT_AT - 1, FLEET))).containsOnly(ACCEPTED);
     }
 
     @Test

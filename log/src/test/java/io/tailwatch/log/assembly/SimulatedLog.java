@@ -320,6 +320,9 @@ public final class SimulatedLog {
         @Override
         public CompletableFuture<byte[]> propose(int group, byte[] entry) {
             pass(Place.PROPOSING);
+            if (entry.length > MAX_ENTRY_BYTES) {
+                return CompletableFuture.failedFuture(new NotProposedException("the entry is too large"));
+            }
             entries++;
             entryBytes += entry.length;
             sealBytes.putIfAbsent(Entry.read(new ByteReader(entry)).sealThrough(), entryBytes);
