@@ -45,7 +45,10 @@ final class TrailOutlines {
     /** For each entry, each block's west, east, south and north. */
     private final char[] boxes;
 
+    /** It sorts the slots. */
     TrailOutlines(int[] slots, Key key, PathStore paths, Plane plane, Workers workers) {
+        // Entries are sorted with indexes in place of their slots, and must stay so.
+        Arrays.sort(slots);
         this.key = key;
         side = plane.side();
         unitShift = Math.max(0, Integer.numberOfTrailingZeros(side) - Character.SIZE);
