@@ -100,7 +100,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-way-in](the-way-in.md) | Can all but matching be halved? | No. A larger young generation and huge pages gain; batched reads and earlier compiling lost. | Yes |
 | [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
 | [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
-| [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | Yes |
+| [direct-writes](direct-writes.md) | What is left of a position's cost at the day's size? | About 0.7 µs, under half of it by the position. Direct writes and patched columns take off 3%, and an eighth of the bytes. | But for direct writes |
 | [kafka-as-a-peer](kafka-as-a-peer.md) | What does the same position cost Kafka? | About the same, with a record for each | Yes |
 | [names-in-the-log](names-in-the-log.md) | How do replicas agree which name holds a number? | Replicas decide, a name is logged once in 16 ticks, and checkpoints list the refusals | Yes |
 | [fixes-as-they-come](fixes-as-they-come.md) | Which tick does a phone's late fix get? | The earliest open one that its vehicle has free, after any that are left for overtaken fixes | |

@@ -1,5 +1,7 @@
 # Direct writes, and what is left of a position's cost
 
+**The direct writer was deleted in 0.8.0,** and is kept as `benchmarks/direct-writes.patch`. The whole process never showed a gain from it, it replaced the code that makes entries durable, and it [had a bug](bugs/replication/direct-writer-on-large-blocks.md). The other changes stand.
+
 The goal was 0.75 µs a position outside matching, from 1.27. That figure was of a small load, where most of the cost follows entries and time.
 At a server's share of a country by day it was **already 0.69 and 0.77 µs** in two runs, on one machine and with few results to deliver. By their frames the changes here take off about 3%, and an eighth of the bytes.
 The whole process showed no gain: 0.70 after, against 0.69.

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus.disk;
 
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.runtime.disk.PageCache;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -177,6 +178,11 @@ public final class ReplicaFolder {
         if (synced == null || !Files.exists(synced)) {
             DurableFiles.sync(log);
             syncedSegment = openSegments().stream().findAny().orElse(null);
+            if (synced != null) {
+                // Only a restart or a new replica reads it again, and the next segment can have its pages.
+                list(log, synced.getFileName().toString().replace("inprogress_", "") + "-*")
+                        .forEach(PageCache::drop);
+            }
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.disk.LogTail;
-import io.tailwatch.consensus.disk.SegmentWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class RatisSettings {
                         Map.entry("log.segment.cache.size.max", "16MB"),
                         Map.entry("log.preallocated.size", "4KB"),
                         Map.entry("log.appender.buffer.byte-limit", LogTail.MAX_RECORD_BYTES),
-                        Map.entry("log.write.buffer.size", SegmentWriter.BUFFER_BYTES),
+                        Map.entry("log.write.buffer.size", LogTail.MAX_RECORD_BYTES + 8),
                         // When composed, one failed append fails all later ones.
                         Map.entry("log.append-entries.compose.enabled", false),
                         Map.entry("log.log-metadata.enabled", false),

@@ -5,15 +5,24 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tailwatch.runtime.Libc;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Advice for the kernel's cache of files. A page that is used again costs a fraction of one that a virtual machine must get from its host. */
 public final class PageCache {
+    private static final int READ_ONLY = 0;
+    private static final int DONT_NEED = 4;
     private static final int READ_AS_HUGE = 14;
     private static final int POPULATE_WRITABLE = 23;
     private static final int COLLAPSE_CACHED = 25;
+    private static final @Nullable MethodHandle OPEN = Libc.function("open", ADDRESS, JAVA_INT);
+    private static final @Nullable MethodHandle CLOSE = Libc.function("close", JAVA_INT);
+    private static final @Nullable MethodHandle ADVISE =
+            Libc.function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
     private static final @Nullable MethodHandle ADVISE_MAPPING = Libc.function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
 
     private PageCache() {}
@@ -38,6 +47,22 @@ public final class PageCache {
         }
         try {
             int _ = (int) ADVISE_MAPPING.invokeExact(MemorySegment.ofAddress(address), bytes, advice);
+        } catch (Throwable impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    /** Frees the pages of a file that has been synced, if the system takes such advice. */
+    public static void drop(Path file) {
+        if (OPEN == null || ADVISE == null || CLOSE == null) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
+            if (descriptor >= 0) {
+                int _ = (int) ADVISE.invokeExact(descriptor, 0L, 0L, DONT_NEED);
+                int _ = (int) CLOSE.invokeExact(descriptor);
+            }
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }
