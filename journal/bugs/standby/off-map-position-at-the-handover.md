@@ -1,6 +1,6 @@
 # A position on a removed road, just before a handover, costs two windows
 
-Status: partly fixed. It is fixed where the old cluster is of a release after 0.6.0.
+Status: fixed.
 
 **Found by.** An independent check by a model that wrote none of the product.
 
@@ -15,4 +15,4 @@ To refuse beforehand, the standby would have to know the old graph's edges, and 
 **Test.** `LastTicksTest.aPositionOffItsMapInTheLastTickCostsNoResults`, expected to fail.
 
 **How it ended.** A cluster lists its edges at `GET /v1/log/edges`. If the two graphs differ, `MissingRoads` compares that list with the standby's graph, and `switch` refuses a map that lacks any without `--drop-off-map`. So a switch either can place every position, or drops those that it cannot and gives up no tick.
-The cost is that a map which lacks only unused roads needs the option too. Release 0.6.0 has no such list. Refusing every other map there would have stopped upgrades that change nothing but lengths, so its switch is as before. The test is now in `MissingRoadsTest`.
+The cost is that a map which lacks only unused roads needs the option too. Release 0.6.0 has no such list. From there `switch` now asks for the option whenever the graphs differ. Where no road was removed, it drops nothing. The test is now in `MissingRoadsTest`.

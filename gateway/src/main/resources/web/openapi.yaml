@@ -188,7 +188,7 @@ paths:
         - {name: since, in: query, description: Only the ids that were changed after this version. All come if those are not known., schema: {type: integer, format: int64, minimum: 0}}
       responses:
         '200':
-          description: The lines of a backup, with every change that was acknowledged before the request. It is whole only if the last is the end. It has the remembered ids and the floors only if Accept names application/x-ndjson;format=3.
+          description: The lines of a backup, with every change that was acknowledged before the request. It is whole only if the last is the end.
           content:
             application/x-ndjson:
               schema: {type: string}

@@ -93,6 +93,7 @@ record ControlState(
         ByteWriter out = header.apply(new ByteWriter(Math.toIntExact(expectedBytes)))
                 .unsigned(FORMAT)
                 .unsigned(rules)
+                .unsigned(copied.hasRows() ? 1 : 0)
                 .signed(copied.begun())
                 .signed(copied.whole())
                 .text(copied.lineage())
@@ -119,8 +120,10 @@ record ControlState(
                     .formatted(format, OLDEST_FORMAT, FORMAT));
         }
         int rules = format >= FIRST_WITH_RULES ? in.unsignedInt() : 0;
-        CopyProgress copied =
-                format >= FIRST_WITH_COPIES ? new CopyProgress(in.signed(), in.signed(), in.text()) : CopyProgress.NONE;
+        boolean hasCopiedRows = format >= FIRST_WITH_RULES && in.unsigned() == 1;
+        CopyProgress copied = format >= FIRST_WITH_COPIES
+                ? new CopyProgress(in.signed(), in.signed(), in.text(), hasCopiedRows)
+                : CopyProgress.NONE;
         long lead = format >= FIRST_WITH_LEAD ? in.unsigned() : 0;
         long version = in.unsigned();
         ClusterState clusterState = Json.read(in.block(), ClusterState.class);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryFile {
     public static final int FORMAT = 3;
 
-    /** What the servers of releases up to 0.6.0 give, and what their standbys read. It has no rows. */
+    /** What the servers of releases up to 0.6.0 give. It has no rows. */
     public static final int FORMAT_WITHOUT_ROWS = 1;
 
     /** A backup of such a file. */
@@ -38,7 +38,7 @@ public final class QueryFile {
     /** Of a reply, in any format. */
     public static final String CONTENT_TYPE = "application/x-ndjson";
 
-    /** A reader that does not name this in {@code Accept} is given {@link #FORMAT_WITHOUT_ROWS}. */
+    /** Release 0.7.0 gives {@link #FORMAT_WITHOUT_ROWS} to a reader that does not name this in {@code Accept}. */
     public static final String MEDIA_TYPE = CONTENT_TYPE + ";format=" + FORMAT;
 
     /** What a reader of this release accepts. */
@@ -103,6 +103,10 @@ public final class QueryFile {
                     clock,
                     partition,
                     null);
+        }
+
+        public Settings withShards(int count) {
+            return new Settings(count, window, tickMs, closeDelayMs, slackMs, clock, partition, replicas);
         }
 
         public Settings withReplicas(int count) {

@@ -57,15 +57,7 @@ public final class QuerySnapshot {
      * @param since for only the ids that were changed after this version; it is whole if they are not all known
      */
     public Iterator<byte[]> file(QueryFile.Source source, long nowMillis, OptionalLong since) {
-        return file(source, nowMillis, since, state.rows().areKept());
-    }
-
-    /** The same for a reader that may be of a release up to 0.6.0. That one refuses a query with a name or a time. */
-    public Iterator<byte[]> fileWithoutRows(QueryFile.Source source, long nowMillis, OptionalLong since) {
-        return file(source, nowMillis, since, false);
-    }
-
-    private Iterator<byte[]> file(QueryFile.Source source, long nowMillis, OptionalLong since, boolean hasRows) {
+        boolean hasRows = state.rows().areKept();
         long forgotten = state.changes().forgotten();
         boolean partial = since.isPresent() && since.getAsLong() >= forgotten && since.getAsLong() <= version();
         return new Pieces(new QueryFile.Header(
@@ -81,10 +73,18 @@ public final class QuerySnapshot {
                 partial ? since.getAsLong() : null,
                 tenure(),
                 source.graph(),
-                Optional.ofNullable(state.clusterState().membership().replicas())
-                        .map(source.settings()::withReplicas)
-                        .orElse(source.settings()),
+                present(source.settings()),
                 hasRows ? state.rows().restored() : null));
+    }
+
+    /** A successor is to have the shards and replicas that this cluster has now. */
+    private QueryFile.Settings present(QueryFile.Settings founding) {
+        ClusterState cluster = state.clusterState();
+        QueryFile.Settings resharded = founding.withShards(
+                cluster.generations().layouts(founding.shards()).lasting().count());
+        return Optional.ofNullable(cluster.membership().replicas())
+                .map(resharded::withReplicas)
+                .orElse(resharded);
     }
 
     private final class Pieces implements Iterator<byte[]> {

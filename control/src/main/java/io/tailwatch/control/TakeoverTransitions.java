@@ -27,14 +27,14 @@ final class TakeoverTransitions {
     void follow(Tenure next) {
         if (!next.equals(draft.tenure())) {
             draft.change(next);
-            draft.copied = new CopyProgress(draft.copied.begun() + 1, -1, draft.copied.lineage());
+            draft.copied = draft.copied.startingOver(draft.copied.begun() + 1);
         }
     }
 
     void feed(Tenure next) {
         if (!next.equals(draft.tenure())) {
             draft.change(next);
-            draft.copied = new CopyProgress(draft.copied.begun(), -1, draft.copied.lineage());
+            draft.copied = draft.copied.startingOver(draft.copied.begun());
         }
     }
 
@@ -46,6 +46,12 @@ final class TakeoverTransitions {
             throw new ChangeException(Kind.OVERTAKEN, "these queries do not follow on from those that are here");
         }
         Command.CopyQueries.Remembered remembered = part.remembered();
+        boolean bringsRows = remembered != null && draft.rules > 0;
+        // One of the two clusters has been upgraded since, and changes leave out the rows that are older.
+        if (since != null && bringsRows && !draft.copied.hasRows()) {
+            draft.copied = draft.copied.startingOver(draft.copied.begun());
+            throw new ChangeException(Kind.OVERTAKEN, "the queries are copied again, with the ids that have ended");
+        }
         CopiedRows rows =
                 CopiedRows.decode(part.rows(), remembered == null ? List.of() : RowCodec.decode(remembered.ofIds()));
         boolean upgrades = remembered == null && draft.rows.areKept();
@@ -63,8 +69,11 @@ final class TakeoverTransitions {
         if (restored != null) {
             draft.rows = draft.rows.with(restored);
         }
-        draft.copied =
-                new CopyProgress(part.version(), part.last() ? part.version() : draft.copied.whole(), part.lineage());
+        draft.copied = new CopyProgress(
+                part.version(),
+                part.last() ? part.version() : draft.copied.whole(),
+                part.lineage(),
+                bringsRows && (part.last() || draft.copied.hasRows()));
     }
 
     private void copy(List<QueryFile.OfId> ids, List<FeedRow> ofFeeds) {

@@ -80,7 +80,7 @@ class LostHistoryTest {
         assertThat(leap(ControlState.restore(backup, false), 1070).version()).isGreaterThan(state.version());
     }
 
-    /** Format 6 is the same, but for the rules, the three bytes on copying and the lead, after its number, and the rows before the queries. */
+    /** Format 6 is the same, but for the rules, the four bytes on copying and the lead, after its number, and the rows before the queries. */
     @Test
     void aCheckpointWithoutALeadOpensWhole() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
@@ -89,7 +89,7 @@ class LostHistoryTest {
         var rowsAndQueries = new ByteWriter(0);
         log.state.rows().write(rowsAndQueries);
         log.state.queries().write(rowsAndQueries);
-        ByteWriter out = new ByteWriter(0).raw(newest, 5, newest.length - 5 - rowsAndQueries.size());
+        ByteWriter out = new ByteWriter(0).raw(newest, 6, newest.length - 6 - rowsAndQueries.size());
         log.state.queries().write(out);
         byte[] older = out.toArray();
         older[0] = 6;

@@ -14,6 +14,7 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.Collections;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -288,18 +289,40 @@ class QueryCopyTest {
     }
 
     @Test
-    void aStandbyOfAnEarlierReleaseIsGivenNoLineThatItLacks() {
+    void aStandbyThatCopiedNoRowsIsNotWholeUntilItHasThemAll() {
+        AppliedLog standby = AppliedLog.successor("http://test");
+        standby.copy(old);
         old.atSecond(100).end(100, 5);
-        addMany(100, 0, 2);
-        old.apply(old.endingFeed(100, "gone"));
-        var out = new ByteArrayOutputStream();
+        Draft copiedOn = new Draft(standby.state);
+        copiedOn.copied = new CopyProgress(old.state.version(), old.state.version(), "test", false);
+        standby.state = copiedOn.state();
+        standby.atSecond(101).apply(new Command.KeepEnded(Draft.ENDED_KEPT_TICKS));
+        old.atSecond(101);
 
-        new QuerySnapshot(old.state)
-                .fileWithoutRows(
-                        QueryFile.Source.of(AppliedLog.config(Schedule.WALL), "graph"), NOW, OptionalLong.empty())
-                .forEachRemaining(out::writeBytes);
+        assertThatThrownBy(() -> standby.copy(old)).hasMessageContaining("OVERTAKEN");
+        assertThat(new QuerySnapshot(standby.state).copiedThrough()).isEmpty();
+        standby.copy(old);
+        assertThat(standby.state.known(5).rows()).isNotEmpty();
+        assertThat(standby.state.known(5)).isEqualTo(old.state.known(5));
 
-        assertThat(out.toString(UTF_8)).startsWith("{\"format\":1,").doesNotContain("row", "restored", "checksum");
+        old.atSecond(102).end(102, 6);
+        assertThat(standby.restored().copy(old))
+                .allMatch(part -> part instanceof Command.CopyQueries queries && queries.since() != null);
+    }
+
+    @Test
+    void aFileNamesTheShardsThatItsClusterHasNow() throws IOException {
+        old.pass(100, 101);
+        old.apply(new Command.BeginResharding(12, 12, Collections.nCopies(20, List.of())));
+        assertThat(settings().shards()).isEqualTo(12);
+        old.apply(new Command.CutOver(12, 0));
+        assertThat(settings().shards()).isEqualTo(20);
+    }
+
+    private QueryFile.Settings settings() throws IOException {
+        try (var file = new QueryFileReader(new ByteArrayInputStream(file(OptionalLong.empty())), "the file")) {
+            return file.header().settings();
+        }
     }
 
     @Test

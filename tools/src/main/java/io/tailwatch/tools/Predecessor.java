@@ -12,8 +12,8 @@ import java.util.List;
 public interface Predecessor {
     Origin origin();
 
-    /** The successor has these, but for those that its operator names. */
-    QueryFile.Settings settings();
+    /** The successor has these, but for those that its operator has named. */
+    QueryFile.Settings settings(ClusterSettings named);
 
     /** Writes what the successor needs beside its {@code config.json}, which follows. It may refuse the settings. */
     void prepare(ClusterFolder folder, ClusterConfig successor) throws IOException;
@@ -26,6 +26,6 @@ public interface Predecessor {
 
     /** With a new cluster id. */
     default ClusterConfig successor(ClusterSettings named, List<Member> members) {
-        return named.orElse(settings(), members.size()).newConfig(members, origin());
+        return named.orElse(settings(named), members.size()).newConfig(members, origin());
     }
 }

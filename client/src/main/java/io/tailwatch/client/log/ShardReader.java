@@ -102,7 +102,26 @@ public final class ShardReader implements AutoCloseable {
                 && reply.header(ApiNames.TENURE_HEADER).equals(cluster.tenure().name());
         PushbackInputStream body =
                 new PushbackInputStream(reply.believedIf(isOfTenure).body());
+        try {
+            requireNoUpgrade(server);
+        } catch (IOException outdated) {
+            reply.abandon();
+            throw outdated;
+        }
         return new Open(reply, body, new ShardTickCodec(body));
+    }
+
+    /**
+     * A stream that was asked for less than its server can give would lack that for good. An upgrade ends every stream, so
+     * what the server says once this one is open holds for as long as it lasts.
+     */
+    private void requireNoUpgrade(URI server) throws IOException {
+        if (!cluster.names()
+                && access.call(server, Request.get("/v1/log", LONGEST_DELAY))
+                        .json(LogDescription.class)
+                        .names()) {
+            throw new IOException(server + " has been upgraded since it described its log");
+        }
     }
 
     /**

@@ -47,6 +47,7 @@ final class MissingRoads {
 
     private Optional<String> compare(InputStream edgeIds, String cluster) {
         RoadGraph own = parts.graph();
+        long listed = 0;
         long lacked = 0;
         int lowest = Integer.MAX_VALUE;
         try (edgeIds) {
@@ -55,6 +56,7 @@ final class MissingRoads {
                     bytes = edgeIds.readNBytes(BYTES_AT_ONCE)) {
                 IntBuffer ids =
                         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+                listed += ids.remaining();
                 while (ids.hasRemaining()) {
                     int id = ids.get();
                     if (own.edgeIndex(id) < 0) {
@@ -65,6 +67,11 @@ final class MissingRoads {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        if (listed == 0) {
+            return Optional.of(("cluster %s has another graph, and its release does not list its edges. To do without any"
+                            + " positions on those that this standby lacks, give switch --drop-off-map")
+                    .formatted(cluster));
         }
         return lacked == 0
                 ? Optional.empty()

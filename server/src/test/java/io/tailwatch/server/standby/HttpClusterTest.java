@@ -101,6 +101,10 @@ class HttpClusterTest {
 
     /** Its ticks take an hour, so no stream times out. */
     private static LogDescription description(String server) {
+        return description(server, true);
+    }
+
+    private static LogDescription description(String server, boolean hasNames) {
         List<URI> servers = List.of(URI.create(server));
         var tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
         return new LogDescription(
@@ -119,7 +123,9 @@ class HttpClusterTest {
                 0,
                 tenure,
                 servers,
-                servers);
+                servers,
+                null,
+                hasNames);
     }
 
     private static void describe(HttpServerRequest request) {
@@ -274,6 +280,27 @@ class HttpClusterTest {
         try (var old = reach(null, List.of(server))) {
             OtherCluster.Feed feed = old.read(description(server), 0, 0);
             assertThatThrownBy(feed.next()::get).hasMessageContaining("does not answer");
+            feed.close();
+        }
+    }
+
+    @Test
+    void aStreamIsNotTakenFromAServerThatHasLearntNamesSinceItWasDescribed() {
+        String server = serve(null, request -> {
+            if (request.path().equals("/v1/log")) {
+                describe(request);
+            } else {
+                request.response()
+                        .putHeader(ApiNames.CLUSTER_HEADER, "old")
+                        .putHeader(ApiNames.HISTORY_HEADER, "h")
+                        .putHeader(ApiNames.TENURE_HEADER, "from-0")
+                        .end();
+            }
+        });
+
+        try (var old = reach(null, List.of(server))) {
+            OtherCluster.Feed feed = old.read(description(server, false), 0, 0);
+            assertThatThrownBy(feed.next()::get).hasMessageContaining("has been upgraded");
             feed.close();
         }
     }

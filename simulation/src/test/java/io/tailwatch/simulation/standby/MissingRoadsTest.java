@@ -33,6 +33,17 @@ class MissingRoadsTest {
     }
 
     @Test
+    void soIsOneFromAReleaseThatListsNoEdges() {
+        sites.links(successor, old).forEach(link -> link.listsNoEdges = true);
+        assertThatThrownBy(() -> sites.carryOut(successor, Wish.SWITCH, Stage.HANDING_OVER))
+                .hasMessageContaining("never came");
+
+        assertThat(sites.ended(Sites.order(successor, Wish.SWITCH)).exceptionNow())
+                .hasMessageContainingAll("does not list its edges", "--drop-off-map");
+        assertThat(Sites.tenure(old)).isEqualTo(Tenure.FOUNDER);
+    }
+
+    @Test
     void aPositionOffItsMapInTheLastTickCostsNoResults() {
         long first =
                 sites.carryOut(successor, Wish.DROP_OFF_MAP, Stage.HANDING_OVER).tick();

@@ -44,6 +44,8 @@ final class SimulatedOther implements OtherCluster {
         /** Whether the other cluster's map has {@link #EXTRA_EDGE} too. */
         boolean showsAnExtraEdge;
 
+        boolean listsNoEdges;
+
         /** Whether it describes itself as an enlisted standby of release 0.6.0 does. */
         boolean showsItselfForcible;
 
@@ -125,7 +127,8 @@ final class SimulatedOther implements OtherCluster {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(SimulatedCluster.ROADS.graph().edgeId(0))
                 .putInt(EXTRA_EDGE);
-        return call(2000, _ -> CompletableFuture.completedFuture(new ByteArrayInputStream(ids.array())));
+        byte[] reply = link.get().listsNoEdges ? new byte[0] : ids.array();
+        return call(2000, _ -> CompletableFuture.completedFuture(new ByteArrayInputStream(reply)));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tailwatch.control.Restorer;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
@@ -46,7 +47,7 @@ public final class Restore implements Predecessor {
     }
 
     @Override
-    public QueryFile.Settings settings() {
+    public QueryFile.Settings settings(ClusterSettings named) {
         return header.settings();
     }
 

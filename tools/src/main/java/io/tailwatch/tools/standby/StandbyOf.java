@@ -7,7 +7,10 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
+import java.util.concurrent.CancellationException;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.ClusterConfig;
@@ -38,20 +41,25 @@ public final class StandbyOf implements Predecessor {
                 options.servers().stream().map(URI::toString).toList());
     }
 
+    /** The folder knows only the shards and replicas of the founding, so the cluster is asked. */
     @Override
-    public QueryFile.Settings settings() {
-        return QueryFile.Settings.of(config).withReplicas(presentReplicas());
-    }
-
-    /** The folder knows only those of the founding. */
-    private int presentReplicas() {
+    public QueryFile.Settings settings(ClusterSettings named) {
+        QueryFile.Settings founding = QueryFile.Settings.of(config);
         try (TailwatchClient client = new TailwatchClient(options.withGiveUpAfter(PATIENCE))) {
-            return client.status().path("replicas").asInt(config.shardReplicas());
-        } catch (ClientException warnedOfLater) {
-            return config.shardReplicas();
+            JsonNode status = client.status();
+            return founding.withShards(status.required("shards").size())
+                    .withReplicas(status.path("replicas").asInt(config.shardReplicas()));
+        } catch (ClientException e) {
+            // Too few shards cost only speed, but too few replicas would weaken a promise.
+            if (named.replicas() == null && options.servers().size() >= ClusterConfig.MOST_REPLICAS) {
+                throw new BadInputException(
+                        "%s does not say how many replicas it has now. Repeat this when it answers, or give --replicas: %s"
+                                .formatted(old.path(), e.getMessage()));
+            }
+            return founding;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            return config.shardReplicas();
+            throw new CancellationException("interrupted");
         }
     }
 

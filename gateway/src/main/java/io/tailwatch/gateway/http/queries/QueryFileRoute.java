@@ -103,11 +103,7 @@ public final class QueryFileRoute {
             response.setChunked(true).putHeader("Content-Type", QueryFile.CONTENT_TYPE);
             var source = QueryFile.Source.of(parts.config(), parts.graph());
             long now = parts.liveness().nowMillis();
-            boolean readsRows = request.request().headers().getAll("Accept").stream()
-                    .anyMatch(types -> types.replace(" ", "").contains(QueryFile.MEDIA_TYPE));
-            writeNext(
-                    request,
-                    readsRows ? snapshot.file(source, now, since) : snapshot.fileWithoutRows(source, now, since));
+            writeNext(request, snapshot.file(source, now, since));
         }
     }
 
