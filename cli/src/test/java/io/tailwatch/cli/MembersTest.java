@@ -126,7 +126,8 @@ class MembersTest {
             Run.succeeding(folder, "backup --cluster @/c --out @/five.backup");
             Run.succeeding(folder, "init --standby-of @/c --out @/standby" + hosts);
             stopAll();
-            assertThat(Run.of(folder, "init --standby-of @/c --out @/guessed" + hosts).err())
+            assertThat(Run.of(folder, "init --standby-of @/c --out @/guessed" + hosts)
+                            .err())
                     .contains("does not say how many replicas");
             Run.succeeding(folder, "backup --data @/data-0 @/data-1 @/data-2 --out @/stopped.backup");
 

@@ -69,9 +69,10 @@ final class MissingRoads {
             throw new UncheckedIOException(e);
         }
         if (listed == 0) {
-            return Optional.of(("cluster %s has another graph, and its release does not list its edges. To do without any"
-                            + " positions on those that this standby lacks, give switch --drop-off-map")
-                    .formatted(cluster));
+            return Optional.of(
+                    ("cluster %s has another graph, and its release does not list its edges. To do without any"
+                                    + " positions on those that this standby lacks, give switch --drop-off-map")
+                            .formatted(cluster));
         }
         return lacked == 0
                 ? Optional.empty()

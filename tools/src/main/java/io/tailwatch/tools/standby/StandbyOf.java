@@ -1,5 +1,6 @@
 package io.tailwatch.tools.standby;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
@@ -7,10 +8,8 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
-import java.util.concurrent.CancellationException;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.ClusterConfig;
@@ -18,6 +17,7 @@ import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 
 /** A running cluster as what another is to follow. */
 public final class StandbyOf implements Predecessor {
