@@ -16,4 +16,6 @@ The first draft aged by the wall clock's closed tick, which is what entries carr
 **Old entries must replay as they did.** A log of 0.7.0 may forget a layout at a leap and then found the next one, which the new rule would refuse. A flag in each command was the usual way, but three commands fix ticks.
 So the state now names the revision of its rules, which every leader's first entry sets. Any later change of a verdict can use it.
 
+**The manual clock** has no outage, and ages by the published tick. It [waits for a subscriber](bugs/results/names-expired-before-awaited-results.md) whose results are still held.
+
 **Not done.** A cluster that has handed over, or a standby whose owner is gone, fixes no tick and so keeps its last four minutes until it is removed. Those may be the only copy of ticks that the other side still needs.

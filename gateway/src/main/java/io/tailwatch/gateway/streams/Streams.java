@@ -11,6 +11,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.AwaitedResults;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ public final class Streams {
     private final List<Subscriber> all = new ArrayList<>();
     private final AtomicInteger places = new AtomicInteger();
     private final StreamRoom streamRoom;
+    private final AwaitedResults awaited;
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
     private volatile long lastToBeHad = Long.MAX_VALUE;
@@ -84,6 +86,7 @@ public final class Streams {
                 .register(registry);
         dispatcher = new Dispatcher(parts, outbox, room, names);
         streamRoom = new StreamRoom(parts, places);
+        awaited = new AwaitedResults(liveness);
         Gauge.builder("tailwatch.streams.room", streamRoom::left)
                 .description("New streams that the cluster can take, and still hold all after a loss")
                 .register(registry);
@@ -275,6 +278,12 @@ public final class Streams {
             }
         }
         all.removeIf(stream -> stream.ended);
+        if (parts.schedule().manual()) {
+            awaited.tellAwaited(all.stream()
+                    .mapToLong(stream -> Math.max(0, stream.nextTick))
+                    .min()
+                    .orElse(AwaitedResults.NONE));
+        }
         if (all.isEmpty() && sweeps != null) {
             sweeps.cancel();
             sweeps = null;

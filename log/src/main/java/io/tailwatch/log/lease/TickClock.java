@@ -1,6 +1,7 @@
 package io.tailwatch.log.lease;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.AwaitedResults;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.detector.DetectorTimes;
 import java.util.List;
@@ -62,7 +63,9 @@ public final class TickClock {
      * queries and generations, it stands still while no tick is fixed.
      */
     public long released() {
-        return manual() ? published : Math.min(closed(), lease.fixedThrough());
+        return manual()
+                ? Math.min(published - Schedule.KEPT_TICKS, AwaitedResults.oldest(liveness)) + Schedule.KEPT_TICKS
+                : Math.min(closed(), lease.fixedThrough());
     }
 
     /** The Unix time that is so long after the tick's close, or {@link #NEVER}. */

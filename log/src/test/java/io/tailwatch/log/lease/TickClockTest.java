@@ -6,7 +6,10 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.detector.SteppedNetwork;
+import io.tailwatch.transport.AwaitedResults;
+import java.time.Duration;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +29,28 @@ class TickClockTest {
         assertThat(end).isEqualTo(100 + ticks);
         assertThat(clock.isLeased(view, GROUP, end)).isTrue();
         assertThat(clock.isLeased(view, GROUP, end + 1)).isFalse();
+    }
+
+    @Test
+    void theManualLogAgesNoFurtherThanAResultThatIsAwaitedAndHeld() {
+        var time = new SimulatedTime(1, Instant.EPOCH);
+        var network = new SteppedNetwork(time, 3);
+        var clock = new TickClock(Schedule.MANUAL, network.ends.getFirst());
+        var gateway = new AwaitedResults(network.ends.get(1));
+        var store = new AwaitedResults(network.ends.get(2));
+        clock.advance(1000, 1000);
+        assertThat(clock.released()).isEqualTo(1000);
+
+        gateway.tellAwaited(64);
+        time.advance(Duration.ofSeconds(1));
+        assertThat(clock.released()).isEqualTo(64 + Schedule.KEPT_TICKS);
+
+        store.tellHeld(320);
+        time.advance(Duration.ofSeconds(1));
+        assertThat(clock.released()).isEqualTo(320 + Schedule.KEPT_TICKS);
+
+        gateway.tellAwaited(AwaitedResults.NONE);
+        time.advance(Duration.ofSeconds(1));
+        assertThat(clock.released()).isEqualTo(1000);
     }
 }

@@ -7,6 +7,7 @@ import io.tailwatch.region.results.Part.Coverage;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.AwaitedResults;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
@@ -66,6 +67,7 @@ public final class ResultStore {
     private final Liveness liveness;
     private final Loop loop;
     private final PartCache cache;
+    private final AwaitedResults awaited;
     private final ResultCopies copies;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
@@ -89,6 +91,7 @@ public final class ResultStore {
         self = peers.self();
         loop = platform.newLoop("results");
         cache = new PartCache(platform, loop, space);
+        awaited = new AwaitedResults(liveness);
         copies = new ResultCopies(platform, loop, peers, liveness, cache, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
@@ -195,6 +198,7 @@ public final class ResultStore {
 
     private void answerWaiters() {
         waiters.removeIf(this::answerIfReady);
+        awaited.tellHeld(cache.firstTickFrom(0));
     }
 
     private boolean answerIfReady(Waiter waiter) {
