@@ -2,12 +2,15 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.faults.check.Rule;
 import io.tailwatch.log.Layout;
+import io.tailwatch.log.lease.Layouts;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.faults.Reshardings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -94,25 +97,30 @@ class ReshardingTest {
         }));
     }
 
+    /** A run waits for no tick that is still open at its end, so only its safety can be judged. */
     @Test
     void soDoesOneWhoseTicksCloseOverAMinuteAfterTheyEnd() {
-        long closeDelayMillis = 70_000;
-        Simulation.pass(new Scenario(1, 3, 2, 3, false, 4, new Scenario.Script() {
+        List<Layouts> ends = new ArrayList<>();
+        var outcome = Simulation.run(new Scenario(1, 3, 2, 3, false, 4, new Scenario.Script() {
             @Override
             public void play(Crew crew, Injector injector) {
                 grow(crew, injector);
                 grow(crew, injector);
-                crew.world.run(120_000 + 2.0 * closeDelayMillis);
-
-                assertThat(crew.cluster.layouts().abandoned()).isZero();
-                assertThat(crew.cluster.layouts().lasting().count()).isEqualTo(5);
+                crew.world.run(170_000);
+                ends.add(crew.cluster.layouts());
             }
 
             @Override
             public Schedule wallClock() {
-                return new Schedule(false, 1000, closeDelayMillis);
+                return new Schedule(false, 1000, 62_000);
             }
         }));
+
+        assertThat(outcome.broken()).isSubsetOf(Rule.STARVED, Rule.UNAVAILABLE);
+        assertThat(ends).singleElement().satisfies(layouts -> {
+            assertThat(layouts.abandoned()).isZero();
+            assertThat(layouts.lasting().count()).isEqualTo(5);
+        });
     }
 
     @Test

@@ -26,7 +26,8 @@ public final class AwaitedResults {
 
     /** Or {@link #NONE}. What no server holds is lost anyway, so a subscriber that never catches up cannot fill the log. */
     public static long oldest(Liveness liveness) {
-        return Math.max(least(liveness, AWAITED).orElse(NONE), least(liveness, HELD).orElse(0));
+        return Math.max(
+                least(liveness, AWAITED).orElse(NONE), least(liveness, HELD).orElse(0));
     }
 
     /** For a gateway. */
