@@ -1,6 +1,7 @@
 package io.tailwatch.log.lease;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.AwaitedResults;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.detector.DetectorTimes;
 import java.util.List;
@@ -52,9 +53,19 @@ public final class TickClock {
         return manual() || millisSinceClose(closed() + 1) >= STANDSTILL_MILLIS;
     }
 
-    /** The newest tick whose results may have gone out, or -1. The log keeps what later and resumable results need. */
+    /** The newest tick whose results may have gone out, or -1. */
     public long published() {
         return manual() ? published : closed();
+    }
+
+    /**
+     * The tick that the log ages by: it keeps what later and resumable results need. Like the control group's memory of
+     * queries and generations, it stands still while no tick is fixed.
+     */
+    public long released() {
+        return manual()
+                ? Math.min(published - Schedule.KEPT_TICKS, AwaitedResults.oldest(liveness)) + Schedule.KEPT_TICKS
+                : Math.min(closed(), lease.fixedThrough());
     }
 
     /** The Unix time that is so long after the tick's close, or {@link #NEVER}. */
