@@ -90,6 +90,7 @@ public final class DiskRecord {
     private final String cluster;
     private final int server;
     private final long disk;
+    private final boolean unversioned;
     private volatile boolean copied;
     private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
@@ -111,6 +112,7 @@ public final class DiskRecord {
         DurableFiles.createFolder(folder);
         DurableFiles.sync(folder);
         Page page = read(file);
+        unversioned = page != null && page.version() == 0;
         copied = page != null && !page.birth().equals(birth(file));
         if (page == null) {
             disk = new SecureRandom().nextLong();
@@ -148,6 +150,19 @@ public final class DiskRecord {
     public static @Nullable String foundingIdIn(Path folder) throws IOException {
         Page page = read(folder.resolve(FILE));
         return page == null ? null : page.knownFoundingId();
+    }
+
+    /** The index through which that folder's replica is known to hold only committed entries, or 0. */
+    static long committedIn(Path folder, int group) throws IOException {
+        Page page = read(folder.resolve(FILE));
+        Mark mark = page == null ? Mark.LOST : page.marks().getOrDefault(group, Mark.LOST);
+        // A lost replica's log may be from another time than its mark.
+        return mark.doubt() == Doubt.LOST ? 0 : mark.committed();
+    }
+
+    /** Whether the last release to run here was 0.5.0 or older. */
+    public boolean wasUnversioned() {
+        return unversioned;
     }
 
     /** It is one, and is saved as one, until a replica here has been vouched for. */

@@ -9,11 +9,15 @@ import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.UnprovenRestart;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import io.tailwatch.transport.links.Founding;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -72,6 +76,20 @@ final class DiskCheck {
         this.founding = local.founding();
         this.founder = founder;
         this.folders = folders;
+    }
+
+    /**
+     * Up to release 0.4.0 a cluster of one could grow. A snapshot from before that looks like a whole cluster, and only its
+     * operator can tell.
+     */
+    static void requireNeverGrown(ClusterConfig config, MemberList known, Path folder) {
+        Path confirmation = folder.resolve("never-grew");
+        if (config.format() == 1 && known.members().size() == 1 && Files.notExists(confirmation)) {
+            throw new BadInputException(
+                    ("this is a cluster of one from a release that let it grow, so its folder may be from before other servers came."
+                                    + " If it has never had another, create the file %s. If it has, start this server beside them with an empty data folder")
+                            .formatted(confirmation));
+        }
     }
 
     boolean admitted() {

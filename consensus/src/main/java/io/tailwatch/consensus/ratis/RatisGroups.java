@@ -138,6 +138,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         directory = new LeaderDirectory(config, liveness);
         try {
             DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), network.self());
+            if (diskRecord.wasUnversioned()) {
+                DiskCheck.requireNeverGrown(config, liveness.memberList(), folder);
+            }
             String onDisk = diskRecord.foundingId();
             if (onDisk != null && !network.founding().adopt(onDisk)) {
                 throw new IllegalStateException("the network was started without this disk's founding");

@@ -16,14 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founders whose disks are empty, or from before the cluster grew. */
 class FoundedOnceTest {
@@ -176,21 +174,34 @@ class FoundedOnceTest {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "journal/bugs/replication/disks-that-go-back-together.md",
-            withExceptions = AssertionError.class)
     void suchAFounderDoesNotPassForTheClusterUntilItIsCalled() throws IOException {
         try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 5, 8);
             Path snapshot = cluster.snapshot(0);
             growToThree(cluster);
-            Optional<String> history = cluster.get(1).history();
             cluster.stop(0, 1, 2);
             cluster.rollBack(0, snapshot);
+            cluster.makeOld(0);
+
+            assertThatThrownBy(() -> cluster.startUnaware(0))
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining("before other servers came");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anOldClusterOfOneOpensOnceItsOperatorHasSaidThatItNeverGrew() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            cluster.makeOld(0);
+            Files.createFile(cluster.disk(0).resolve("never-grew"));
 
             cluster.startUnaware(0);
-            assertThat(cluster.get(cluster.leader(SHARD)).history()).isNotEqualTo(history);
+            cluster.awaitWhole(SHARD, 0);
         }
     }
 
