@@ -242,7 +242,7 @@ public interface PositionLog {
     /**
      * Exactly a slice's saved positions of a tick. It waits and expires like {@link #readPaths}, but needs only
      * that tick to be in the log, and yields to live work. It fails with {@link AwayException} rather than wait for a
-     * generation that has been succeeded.
+     * generation that has been succeeded, unless a survivor's files prove the tick whole.
      *
      * @param namedSince the reader has read every tick from this one on with names, and still knows them. The tick itself
      *     gets every name, and {@link #WITHOUT_NAMES} none.

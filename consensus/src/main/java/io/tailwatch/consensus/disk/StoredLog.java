@@ -21,16 +21,30 @@ public final class StoredLog {
 
     private final ReplicaFolder replica;
     private final Snapshot snapshot;
+    private final long committed;
 
     StoredLog(ReplicaFolder replica) throws IOException {
+        this(replica, 0);
+    }
+
+    private StoredLog(ReplicaFolder replica, long noted) throws IOException {
         this.replica = replica;
         snapshot = Snapshot.decode(DurableFiles.read(replica.checkpoint()));
+        committed = Math.max(noted, snapshot.at().getIndex());
     }
 
     /** Empty if that server holds no replica of the group. */
     public static Optional<StoredLog> in(Path dataDir, String cluster, int group) throws IOException {
-        var replica = new ReplicaFolder(dataDir.resolve("raft"), cluster, group);
-        return replica.exists() ? Optional.of(new StoredLog(replica)) : Optional.empty();
+        Path folder = dataDir.resolve("raft");
+        var replica = new ReplicaFolder(folder, cluster, group);
+        return replica.exists()
+                ? Optional.of(new StoredLog(replica, DiskRecord.committedIn(folder, group)))
+                : Optional.empty();
+    }
+
+    /** This server has seen the entries through that index committed. Later ones may be too. */
+    public long committed() {
+        return committed;
     }
 
     /** Empty if the log is there from its start. */

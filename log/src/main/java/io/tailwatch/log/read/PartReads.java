@@ -7,6 +7,7 @@ import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.replica.LostGenerationFiles;
 import io.tailwatch.log.replica.LostGenerationFiles.Part;
+import io.tailwatch.log.replica.LostGenerationFiles.Proof;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.wire.ByteReader;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +42,15 @@ public final class PartReads {
     private final LogParts parts;
     private final Semaphore places = new Semaphore(MOST_WAITING);
 
+    /** Without a data folder, as in a simulation, no server has any. */
+    private volatile boolean hasFiles;
+
     public PartReads(LogParts parts) {
         this.parts = parts;
     }
 
     public void serve(LostGenerationFiles lostFiles) {
+        hasFiles = true;
         Executor disk = parts.platform().newDiskLoop("log-remains");
         parts.peers().serve(Topic.READ_REMAINS, (_, request) -> {
             var in = new ByteReader(request);
@@ -72,22 +78,47 @@ public final class PartReads {
         }
     }
 
+    /** What is left of the tick. */
     public CompletableFuture<TickPositions> read(int shard, long tick) {
+        return ask(shard, tick, all -> positionsOf(all.stream().min(BEST_FIRST).orElse(Part.NONE), tick));
+    }
+
+    /** Exactly the tick's saved positions, if a server has seen its seal committed. Otherwise it is still away. */
+    CompletableFuture<TickPositions> readWhole(int shard, long tick, AwayException away) {
+        return ask(
+                shard,
+                tick,
+                all -> all.stream()
+                        .filter(part -> part.proof() != Proof.NONE)
+                        .findFirst()
+                        .map(part -> PathQuestion.joined(part.batches(), part.proof() == Proof.LEAPT))
+                        .orElseThrow(() -> untilKept(all, tick, away)));
+    }
+
+    /** A server that has dropped the tick may prove later ones. */
+    private static AwayException untilKept(List<Part> all, long tick, AwayException away) {
+        long through = all.stream()
+                .mapToLong(part -> part.keptFrom() - 1)
+                .filter(last -> last >= tick)
+                .reduce(away.throughTick(), Math::min);
+        return through == away.throughTick()
+                ? away
+                : new AwayException("no server that answers has ticks %d to %d".formatted(tick, through), through);
+    }
+
+    private CompletableFuture<TickPositions> ask(int shard, long tick, Function<List<Part>, TickPositions> choose) {
         int group = parts.shards().groupAt(shard, tick);
         boolean isSucceeded =
                 group != Shards.FORGOTTEN && parts.shards().generations().hasSuccessor(group);
         byte[] request =
                 new ByteWriter(16).unsigned(Math.max(0, group)).signed(tick).toArray();
         List<CompletableFuture<Part>> answers = parts.liveness().members().stream()
-                .filter(member -> isSucceeded && parts.liveness().isUp(member.id()))
+                .filter(member -> hasFiles && isSucceeded && parts.liveness().isUp(member.id()))
                 .map(member -> parts.peers()
                         .callRepeatable(member.id(), Topic.READ_REMAINS, request, TIMEOUT)
                         .handle((reply, failure) -> failure == null ? partIn(reply) : Part.NONE))
                 .toList();
-        return Futures.all(answers)
-                .thenApplyAsync(
-                        all -> positionsOf(all.stream().min(BEST_FIRST).orElse(Part.NONE), tick),
-                        parts.platform().workers(Priority.BACKGROUND));
+        return Futures.all(answers).thenApplyAsync(choose, parts.platform().workers(Priority.BACKGROUND));
     }
 
     private static TickPositions positionsOf(Part part, long tick) {
@@ -97,14 +128,21 @@ public final class PartReads {
         return PathQuestion.joined(part.batches(), false);
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private static byte[] write(Part part) {
-        ByteWriter out = part.readThrough().write(new ByteWriter(32).signed(part.tick()));
+        ByteWriter out = part.readThrough().write(new ByteWriter(48).signed(part.tick()));
+        out.unsigned(part.proof().ordinal()).signed(part.keptFrom());
         part.batches().forEach(batch -> batch.write(out));
         return out.toArray();
     }
 
     private static Part partIn(byte[] reply) {
         var in = new ByteReader(reply);
-        return new Part(in.signed(), LogPlace.read(in), PackedPositions.readAll(in));
+        return new Part(
+                in.signed(),
+                LogPlace.read(in),
+                Proof.values()[in.unsignedInt()],
+                in.signed(),
+                PackedPositions.readAll(in));
     }
 }

@@ -76,13 +76,19 @@ public record SliceReads(LogParts parts, PathReader reader, PartReads remains) {
             long tick,
             PathQuestion.Kind kind,
             long namedSince) {
-        return PathQuestion.positions(
+        CompletableFuture<TickPositions> ofReplica = PathQuestion.positions(
                         shard,
                         tick,
                         kind,
                         Math.max(namedSince, layout.firstTick()),
                         layout.sliceOf(shard).equals(slice) ? Slice.ALL : slice)
                 .ask(start, PathQuestion::positionsIn, parts.platform());
+        CompletableFuture<TickPositions> whole = ofReplica.exceptionallyCompose(
+                failure -> Failures.cause(failure) instanceof AwayException away && isLost(shard, tick)
+                        ? remains.readWhole(shard, tick, away).thenApply(all -> all.within(slice))
+                        : ofReplica);
+        Futures.when(whole, (_, _) -> ofReplica.cancel(false));
+        return whole;
     }
 
     private CompletableFuture<TickPositions> gather(

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * What this server's files hold of generations that have lost their majority. A tick is replayed into a machine that nothing
- * else reads, so no result or outcome rests on it. For one thread, which waits for the disk.
+ * else reads, so no result or outcome rests on it. One whose seal this server has seen committed is whole, whatever the others hold. For one thread, which waits for the disk.
  */
 public final class LostGenerationFiles {
     /** Later than any tick. */
@@ -32,9 +32,19 @@ public final class LostGenerationFiles {
      * The first tick, from the one that was asked for, of which a replica has positions.
      *
      * @param readThrough of two replicas, the one that is further has all that was acknowledged of the other's
+     * @param proof what the replica shows of the tick that was asked for, which has no positions if this is a later one
+     * @param keptFrom no earlier tick can be proven here
      */
-    public record Part(long tick, LogPlace readThrough, List<PackedPositions> batches) {
-        public static final Part NONE = new Part(END, LogPlace.NONE, List.of());
+    public record Part(long tick, LogPlace readThrough, Proof proof, long keptFrom, List<PackedPositions> batches) {
+        public static final Part NONE = new Part(END, LogPlace.NONE, Proof.NONE, END, List.of());
+    }
+
+    /** Ordinals are part of the wire format. */
+    public enum Proof {
+        NONE,
+        WHOLE,
+        /** Whole, and sealed along with others: see {@link ShardMachine#leaptOver}. */
+        LEAPT
     }
 
     private final Path dataDir;
@@ -84,11 +94,18 @@ public final class LostGenerationFiles {
         start.ifPresent(machine::restore);
         machine.expireBefore(fromTick);
         PositionTable table = machine.table();
-        LogPlace end = log.readAfter(start.map(Checkpoint::index).orElse(0L), (index, entry) -> {
+        long startIndex = start.map(Checkpoint::index).orElse(0L);
+        long[] sealedAt = {table.sealed() >= fromTick ? startIndex : Long.MAX_VALUE};
+        LogPlace end = log.readAfter(startIndex, (index, entry) -> {
                     var _ = machine.apply(index, ByteBuffer.wrap(entry));
+                    sealedAt[0] = table.sealed() >= fromTick ? Math.min(sealedAt[0], index) : sealedAt[0];
                     return table.firstNotSilent(table.retainedFrom()) > table.sealed();
                 })
                 .end();
+        long keptFrom = machine.exportedFrom();
+        Proof proof = sealedAt[0] > log.committed() || keptFrom > fromTick
+                ? Proof.NONE
+                : machine.leaptOver(fromTick) ? Proof.LEAPT : Proof.WHOLE;
         Optional<Checkpoint> shortcut = machine.checkpoint();
         // The last ticks were never sealed, but their positions may have been acknowledged.
         table.seal(END - 1);
@@ -103,6 +120,6 @@ public final class LostGenerationFiles {
                     (vehicles, points, names) ->
                             batches.add(PackedPositions.pack(tick, vehicles, points, points.length, names)));
         }
-        return new Part(tick, end, batches);
+        return new Part(tick, end, proof, keptFrom, batches);
     }
 }

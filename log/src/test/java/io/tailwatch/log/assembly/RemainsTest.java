@@ -68,6 +68,54 @@ class RemainsTest {
         }
     }
 
+    @Test
+    void aTickIsGivenWholeIfASurvivorHasSeenItsSealCommitted(@TempDir Path folder) {
+        try (var cluster = new LogCluster(folder, 3, 1, Schedule.WALL)) {
+            long saved = saveInSomeTick(cluster.log(0));
+            int leader = cluster.leader(0);
+            int survivor = (leader + 1) % 3;
+            LocalNetworks.await("its seal", () -> cluster.log(survivor).sealedThrough(0) > saved);
+            // The leader still writes seals, which nothing commits.
+            List.of(survivor, (leader + 2) % 3).forEach(cluster::stop);
+            long unproven = cluster.server(leader).clock().closed() + 1;
+            LocalNetworks.await(
+                    "its close", () -> System.currentTimeMillis() > Schedule.WALL.closeMillis(unproven) + 300);
+            cluster.stop(leader);
+
+            List.of(leader, survivor).forEach(cluster::start);
+            ShardLine renewed = ShardLine.FIRST.suspending(0, unproven).renewing(0, List.of(), unproven);
+            cluster.server(leader)
+                    .clock()
+                    .grant(new Lease(unproven, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
+            ShardedLog log = cluster.log(leader);
+
+            for (long tick : List.of(saved, saved + 1)) {
+                LocalNetworks.await(
+                        "the whole tick",
+                        () -> log.readTick(0, tick)
+                                .handle((whole, _) -> whole != null
+                                        && byVehicle(whole).equals(acknowledged.getOrDefault(tick, Map.of())))
+                                .join());
+            }
+            assertThatThrownBy(() -> log.readTick(0, unproven).join())
+                    .hasCauseInstanceOf(PositionLog.AwayException.class);
+        }
+    }
+
+    /** On the wall clock a tick may close first. */
+    private long saveInSomeTick(PositionLog log) {
+        long[] vehicles = {7};
+        long[] points = {5};
+        long[] tick = {Schedule.WALL.tickAt(System.currentTimeMillis()) + 1};
+        LocalNetworks.await("an acknowledgement", () -> {
+            byte outcome = log.save(tick[0], vehicles, points).join()[0];
+            tick[0] += outcome == Outcome.LATE.code() ? 1 : 0;
+            return outcome == Outcome.ACCEPTED.code();
+        });
+        acknowledged.put(tick[0], Map.of(7L, 5L));
+        return tick[0];
+    }
+
     private void save(PositionLog log, long tick, long firstVehicle) {
         long[] vehicles = LongStream.range(firstVehicle, firstVehicle + 20).toArray();
         long[] points = LongStream.of(vehicles).map(vehicle -> vehicle + tick).toArray();

@@ -18,7 +18,6 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.testkit.Clashes;
-import io.tailwatch.transport.Topic;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -195,8 +194,6 @@ class ReshardedLogTest {
                 .as("while it may return")
                 .hasCauseInstanceOf(PositionLog.AwayException.class);
         show(WHOLE.changing(2, line -> line.suspending(1, CUT_AT).renewing(1, List.of(), CUT_AT)));
-        cluster.servers.forEach(server -> server.serve(
-                Topic.READ_REMAINS, (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("no files"))));
 
         assertHas(
                 cluster.await(gateway.readPart(0, CUT_AT + 1)),
