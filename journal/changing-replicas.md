@@ -16,7 +16,7 @@ Only the last was built. `SetReplicas` is one entry, and `Moves` needed no chang
 - `DiskWatch` took a majority from the wanted count. With three voters and five wanted, one short disk would have stopped a shard. It now asks for the group's own majority.
 - A backup names the count, and a standby asks its owner's status. If the owner does not answer, the standby takes the founding count.
 
-**What remains.** A group has four voters on the way, and with three zones two of them share one. Losing that zone just then stops the shard until it is back or renewed. Adding both voters in one joint change would cure that, and was not built.
+**That was wrong.** One voter at a time put two of four in a zone, and at times two of three. [Both now come or go together](safe-steps.md).
 
 ## Three against five
 

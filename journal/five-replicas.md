@@ -20,7 +20,7 @@ A killed process is noticed at once, so machines that fall silent will cost more
 **What assumed three.** `Fence` and the rule for a dead voter's seat were general already.
 
 - `Placement` gave each zone an even share of a shard's replicas. A zone of one server cannot take two of five, so the share is now the least that fits.
-- A new generation needs four founders, so that a majority is three disks. Admission plans for two lost servers, and for two replicas in a small zone.
+- A new generation needs four voters, so that a majority is three disks. Admission plans for two lost servers, and for two replicas in a small zone.
 - `retire-server` keeps five servers. The entry names that number. At first it was checked before the entry was proposed, so two retirements at once through different servers could both pass, and leave four.
 - `config.json` has format 3 only with five, so release 0.6.0 refuses such a folder and still reads any other.
 

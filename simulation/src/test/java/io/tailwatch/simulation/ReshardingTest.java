@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tick without a fault may cost no position and no result, so every run also shows that of resharding itself. */
 class ReshardingTest {
@@ -155,6 +156,24 @@ class ReshardingTest {
             assertThat(new Reshardings(crew, injector).reshard(3, 0).copy()).isEqualTo(Layout.Copy.GIVEN_UP);
             crew.world.run(30_000);
         }));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replication/old-shard-away-at-the-cut.md",
+            withExceptions = AssertionError.class)
+    void anOldShardThatIsAwayAtTheCutGetsAsLongAsAnyOther() {
+        List<Layout.Copy> copies = new ArrayList<>();
+        Simulation.pass(new Scenario(1, 3, 2, 6, false, 5, (crew, injector) -> {
+            crew.world.run(5000);
+            crew.world.every(100, () -> {
+                if (crew.tick() == crew.cluster.layouts().newest().firstTick() - 2) {
+                    injector.silence(crew.cluster.consensus.newestOf(0), 20_000);
+                }
+            });
+            copies.add(new Reshardings(crew, injector).reshard(3, 0).copy());
+        }));
+        assertThat(copies).containsExactly(Layout.Copy.WHOLE);
     }
 
     @Test
