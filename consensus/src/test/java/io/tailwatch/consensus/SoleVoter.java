@@ -26,6 +26,7 @@ public final class SoleVoter implements HostedGroups {
 
     public boolean leads;
     public final Set<Integer> replaying = new HashSet<>();
+    public final Set<Integer> moving = new HashSet<>();
     public List<Run> founders = List.of();
     private final int groups;
     private final Map<Integer, Machine> machines = new HashMap<>();
@@ -115,6 +116,11 @@ public final class SoleVoter implements HostedGroups {
     @Override
     public List<Integer> voters(int group) {
         return List.of(0);
+    }
+
+    @Override
+    public boolean hasVotersToMove(int group) {
+        return moving.contains(group);
     }
 
     @Override

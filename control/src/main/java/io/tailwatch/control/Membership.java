@@ -118,11 +118,17 @@ public record Membership(
         return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired, replicas);
     }
 
+    /** The servers that have run and are not retiring. */
+    public List<Integer> staying() {
+        return members.stream()
+                .filter(member -> !member.joining() && !retiring.contains(member.id()))
+                .map(Member::id)
+                .toList();
+    }
+
     /** Why each shard cannot have so many replicas now. */
     public Optional<String> objectionToReplicas(int count) {
-        long staying = members.stream()
-                .filter(member -> !member.joining() && !retiring.contains(member.id()))
-                .count();
+        int staying = staying().size();
         return staying < count
                 ? Optional.of(
                         "%d replicas need that many servers that have run and are not retiring, not %d: add servers first"

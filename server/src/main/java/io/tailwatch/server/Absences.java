@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -43,11 +45,14 @@ final class Absences {
         return problems;
     }
 
-    /** @param home see {@link ReadinessGate} */
-    void review(boolean ready, boolean home) {
+    /**
+     * @param home see {@link ReadinessGate}
+     * @param retirement what a server waits for, if it is retiring
+     */
+    void review(boolean ready, boolean home, IntFunction<Optional<String>> retirement) {
         liveness.gossip(SUBJECT, new byte[] {(byte) (ready ? 1 : 0), (byte) (home ? 1 : 0)});
         long now = nanos.getAsLong();
-        Map<String, String> found = find();
+        Map<String, String> found = find(retirement);
         since.keySet().retainAll(found.keySet());
         found.keySet().forEach(what -> since.putIfAbsent(what, now));
         problems = found.entrySet().stream()
@@ -56,7 +61,7 @@ final class Absences {
                 .toList();
     }
 
-    private Map<String, String> find() {
+    private Map<String, String> find(IntFunction<Optional<String>> retirement) {
         if (!liveness.hasMajority()) {
             return Map.of(
                     "server " + self, "is not ready: it has no majority of the servers, or they disagree on the time");
@@ -72,6 +77,9 @@ final class Absences {
                     .isPresent()) {
                 found.put("server " + member.id(), "has started, and waits for its region");
             }
+            retirement
+                    .apply(member.id())
+                    .ifPresent(obstacle -> found.put("server " + member.id() + " cannot retire yet:", obstacle));
         }
         if (groups.leader(Groups.CONTROL).isEmpty()) {
             found.put(Groups.name(Groups.CONTROL), "has no leader, so streams get no ticks");

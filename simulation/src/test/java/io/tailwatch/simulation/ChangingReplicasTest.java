@@ -58,10 +58,14 @@ class ChangingReplicasTest {
     }
 
     private static void set(Crew crew, int count) {
-        crew.insist(server -> server.gateway().administer(() -> server.core().setReplicas(count)), _ -> {}, reply -> {
-            if (!reply.isOk()) {
-                crew.world.fail("a change of replicas was refused: " + reply, null);
-            }
-        });
+        crew.insist(
+                server ->
+                        server.gateway().administer(() -> server.core().admin().setReplicas(count)),
+                _ -> {},
+                reply -> {
+                    if (!reply.isOk()) {
+                        crew.world.fail("a change of replicas was refused: " + reply, null);
+                    }
+                });
     }
 }

@@ -17,9 +17,7 @@ import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.DiskRoom;
-import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +75,7 @@ public final class Resharder {
 
     private final Parts parts;
     private final Window window;
+    private final LongOperations operations;
     private @Nullable Survey survey;
     private boolean isCommitting;
     private List<Integer> members = List.of();
@@ -89,6 +88,7 @@ public final class Resharder {
     public Resharder(Parts parts) {
         this.parts = parts;
         window = new Window(parts.config.window());
+        operations = new LongOperations(parts.config.shards(), parts.liveness, parts.groups);
         waitsSinceNanos = parts.nanos.getAsLong();
     }
 
@@ -107,11 +107,7 @@ public final class Resharder {
     }
 
     private void noteMembers(ClusterState state) {
-        List<Integer> staying = state.membership().members().stream()
-                .filter(member -> !member.joining())
-                .map(Member::id)
-                .filter(server -> !state.membership().retiring().contains(server))
-                .toList();
+        List<Integer> staying = state.membership().staying();
         if (!staying.equals(members)) {
             members = staying;
             membersSinceNanos = parts.nanos.getAsLong();
@@ -147,14 +143,12 @@ public final class Resharder {
                 Math.max(1, up.size()), parts.liveness.memberList().shardReplicas(parts.config));
         boolean isDue = ShardCount.isMuchMore(up.size(), parts.config.members().size())
                 && ShardCount.isMuchMore(count, layouts.newest().count())
-                && layouts.hasNumbersFor(count)
-                && state.tenure().isSteady();
+                && layouts.hasNumbersFor(count);
         Duration pause = CALM.multipliedBy(1L << Math.min(layouts.abandoned(), MOST_DOUBLINGS));
         if (!isDue
                 || !isCalm()
                 || state.fixedThrough() - layouts.changedAtTick() < ticksIn(pause)
-                || !isWell(state, layouts, up)
-                || !parts.hasRoom.test(count)) {
+                || !operations.allowResharding(state, count, parts.hasRoom)) {
             return Optional.empty();
         }
         List<List<Run>> founders = parts.groups.foundersOfNewShards(count);
@@ -176,14 +170,6 @@ public final class Resharder {
                         .allMatch(server -> parts.liveness.isUp(server)
                                 ? WarmUpStatus.of(parts.liveness, server) == WarmUpStatus.WARM
                                 : parts.liveness.awayMillis(server) >= CALM.toMillis());
-    }
-
-    private boolean isWell(ClusterState state, Layouts layouts, List<Integer> up) {
-        return state.membership().retiring().isEmpty()
-                && up.stream()
-                        .allMatch(server -> Drain.of(parts.liveness, server).cause() == Drain.Cause.NONE)
-                && haveDisks(up)
-                && groupsOf(state, layouts).allMatch(this::hasItsReplicas);
     }
 
     private boolean haveDisks(List<Integer> up) {

@@ -73,7 +73,7 @@ public final class SimulatedServer {
                 seams.around(jvm, PositionLog.class, core.log()),
                 seams.around(jvm, QueryBook.class, core.queries()),
                 core.streams(),
-                core);
+                core.admin());
         running = new Running(jvm, eventLoop, peers.liveness(), core, gateway);
         core.start();
     }

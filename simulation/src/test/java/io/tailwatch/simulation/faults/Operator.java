@@ -30,7 +30,7 @@ final class Operator {
     void addServer() {
         if (!busy) {
             int id = nextId++;
-            ask(server -> server.core().addMember(cluster.member(id)), () -> {
+            ask(server -> server.core().admin().addMember(cluster.member(id)), () -> {
                 cluster.add(id);
                 witness.disturbance("joining", id).toMs = crew.world.millis();
                 busy = false;
@@ -41,7 +41,7 @@ final class Operator {
     void retire(int id) {
         if (!busy && cluster.ids().size() > cluster.config.shardReplicas()) {
             witness.disturbance("retiring", id);
-            ask(server -> server.core().retireMember(id), () -> stopWhenRemoved(id));
+            ask(server -> server.core().admin().retireMember(id), () -> stopWhenRemoved(id));
         }
     }
 

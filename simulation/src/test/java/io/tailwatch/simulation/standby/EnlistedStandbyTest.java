@@ -136,7 +136,8 @@ class EnlistedStandbyTest {
         sites.cut(sites.link(owner.server(0).host, standby), FOR_GOOD);
         Running asked = owner.server(0).running();
 
-        assertRefused(asked.eventLoop().call(() -> asked.core().advance(Wish.RELEASE.to(owner))), "has taken over");
+        assertRefused(
+                asked.eventLoop().call(() -> asked.core().admin().advance(Wish.RELEASE.to(owner))), "has taken over");
     }
 
     @Test

@@ -118,7 +118,7 @@ final class SimulatedOther implements OtherCluster {
 
     @Override
     public CompletableFuture<Long> ask(Switch.Claim claim) {
-        return call(1000, server -> server.core().answer(claim));
+        return call(1000, server -> server.core().admin().answer(claim));
     }
 
     @Override

@@ -128,7 +128,7 @@ final class Sites {
     }
 
     static CompletableFuture<Switch.Report> order(SimulatedCluster cluster, Wish wish) {
-        return ask(cluster, server -> server.core().advance(wish.to(cluster)));
+        return ask(cluster, server -> server.core().admin().advance(wish.to(cluster)));
     }
 
     static CompletableFuture<?> add(SimulatedCluster cluster, long query) {

@@ -418,7 +418,7 @@ final class TwoClusters {
 
     private static CompletableFuture<Switch.Report> send(SimulatedCluster to, Switch.Order order) {
         return new SimulatedOther(to, SimulatedOther.Link::new)
-                .call(10_000, server -> server.core().advance(order));
+                .call(10_000, server -> server.core().admin().advance(order));
     }
 
     private void switchOver() {
