@@ -13,4 +13,4 @@ Candidates' slots still go by that count: they are dropped after one rebuild, an
 
 **Cost.** None: it shares a word with the silent ticks, which a search has fetched already.
 
-**Test.** `RiderTest.aSlotsNextPathIsNotTheRidersWhoeverItIs`.
+**Test.** `RiderTest.aSlotsNextPathIsNotTheRidersWhoeverItIs`, and the seeds 3010, 3119 and 6016 of `EngineFuzzTest`.

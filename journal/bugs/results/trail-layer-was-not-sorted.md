@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A sort of each load's newcomers.
 
-**Test.** The engine's fuzzer, which finds it with this line taken out.
+**Test.** `EngineFuzzTest`, whose seeds 9033 and 9058 fail without that line.

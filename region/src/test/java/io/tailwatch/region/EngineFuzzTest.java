@@ -15,7 +15,8 @@ class EngineFuzzTest {
     /** These share a choice of thresholds. */
     static final int SEEDS_A_BLOCK = 1000;
 
-    private static final String USUAL_SEEDS = "1000-1019,2000-2019,3000-3029,4000-4059";
+    /** Seeds 3010, 3119 and 6016 find a rider that trusts its slot, and 9033 and 9058 a trail layer that is not sorted. */
+    private static final String USUAL_SEEDS = "1000-1014,2000-2014,3000-3019,3110-3119,6010-6019,9030-9059";
 
     private record Seeds(long first, long last) {}
 
