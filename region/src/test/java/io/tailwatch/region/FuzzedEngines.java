@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
-
 /** Calls one or two engines in any order that their interfaces allow, while paths change sides at random. */
 final class FuzzedEngines {
     private record Watched(Query query, List<Watch> watches) {}
@@ -51,7 +50,8 @@ final class FuzzedEngines {
 
     private Engine engine(long farthestDm, long keptBytes) {
         try {
-            var maker = PredictingEngine.class.getDeclaredConstructor(RoadIndex.class, Window.class, long.class, long.class);
+            var maker = PredictingEngine.class.getDeclaredConstructor(
+                    RoadIndex.class, Window.class, long.class, long.class);
             maker.setAccessible(true);
             return maker.newInstance(fleet.roads.index, new Window(fleet.window), farthestDm, keptBytes);
         } catch (ReflectiveOperationException e) {
@@ -92,7 +92,9 @@ final class FuzzedEngines {
                 engines[owner].append(new int[] {engines[owner].slotOf(vehicle.id)}, new long[] {point}, 1);
             }
         }
-        fleet.vehicles.stream().filter(vehicle -> vehicle.starts).forEach(vehicle -> add(vehicle, fuzz.oneIn(4) ? engines.length - 1 : 0));
+        fleet.vehicles.stream()
+                .filter(vehicle -> vehicle.starts)
+                .forEach(vehicle -> add(vehicle, fuzz.oneIn(4) ? engines.length - 1 : 0));
         Arrays.stream(engines).forEach(engine -> engine.endLoad(fuzz.workers));
     }
 
@@ -108,7 +110,8 @@ final class FuzzedEngines {
                 .filter(vehicle -> vehicle.trail != null && fuzz.random.nextInt(100) < percent)
                 .toList();
         Arrays.stream(engines).forEach(engine -> engine.beginLoad(fleet.tick, fuzz.workers));
-        moving.forEach(vehicle -> engines[owners.get(vehicle.id)].remove(engines[owners.get(vehicle.id)].slotOf(vehicle.id)));
+        moving.forEach(
+                vehicle -> engines[owners.get(vehicle.id)].remove(engines[owners.get(vehicle.id)].slotOf(vehicle.id)));
         moving.forEach(vehicle -> add(vehicle, engines.length - 1 - owners.get(vehicle.id)));
         Arrays.stream(engines).forEach(engine -> engine.endLoad(fuzz.workers));
     }
@@ -134,7 +137,11 @@ final class FuzzedEngines {
                 Query query = fuzz.query(id);
                 long[] leftOut = new LocalQuery(query, 0, 0, fleet.window).leftOut;
                 Watch[] watches = new Watch[engines.length];
-                Arrays.setAll(watches, i -> query.measure() == Measure.TRAIL ? engines[i].watchTrail(query.k(), leftOut) : engines[i].watch(query.k(), leftOut));
+                Arrays.setAll(
+                        watches,
+                        i -> query.measure() == Measure.TRAIL
+                                ? engines[i].watchTrail(query.k(), leftOut)
+                                : engines[i].watch(query.k(), leftOut));
                 watched[id] = new Watched(query, List.of(watches));
                 if (old != null) {
                     old.watches.forEach(Watch::close);
@@ -144,11 +151,15 @@ final class FuzzedEngines {
     }
 
     private void searchAll() {
-        List<Watched> due = Arrays.stream(watched).filter(each -> owners.containsKey(each.query.rider())).toList();
+        List<Watched> due = Arrays.stream(watched)
+                .filter(each -> owners.containsKey(each.query.rider()))
+                .toList();
         for (int i = 0; i < engines.length; i++) {
             int side = i;
             engines[i].expect(due.stream()
-                    .filter(each -> each.query.measure() == Measure.SAME_TICK && owners.get(each.query.rider()) == side && !fuzz.oneIn(skips))
+                    .filter(each -> each.query.measure() == Measure.SAME_TICK
+                            && owners.get(each.query.rider()) == side
+                            && !fuzz.oneIn(skips))
                     .map(each -> each.watches.get(side))
                     .toList());
         }
@@ -158,8 +169,11 @@ final class FuzzedEngines {
     private void search(Watched each) {
         Query query = each.query;
         List<FuzzedFleet.Match> truth = fuzz.truth(query);
-        long score = truth.isEmpty() ? 0 : truth.get(fuzz.random.nextInt(truth.size())).score();
-        long limit = fuzz.oneIn(limits) ? fleet.pick(score, Math.max(0, score - 1), 2 * score, score / 2) : Watch.NO_LIMIT;
+        long score = truth.isEmpty()
+                ? 0
+                : truth.get(fuzz.random.nextInt(truth.size())).score();
+        long limit =
+                fuzz.oneIn(limits) ? fleet.pick(score, Math.max(0, score - 1), 2 * score, score / 2) : Watch.NO_LIMIT;
         FuzzedFleet.Vehicle rider = fleet.byId.get(query.rider());
         int home = owners.get(rider.id);
         Matches best = Matches.NONE;
@@ -170,7 +184,9 @@ final class FuzzedEngines {
                     ? each.watches.get(side).searchUnless(impatient(stops), rider.trail.clone(), bar)
                     : side == home
                             ? each.watches.get(side).searchUnless(impatient(stops), engines[side].slotOf(rider.id), bar)
-                            : each.watches.get(side).searchUnless(impatient(stops), rider.path().points(), bar);
+                            : each.watches
+                                    .get(side)
+                                    .searchUnless(impatient(stops), rider.path().points(), bar);
             if (found == null) {
                 return;
             }

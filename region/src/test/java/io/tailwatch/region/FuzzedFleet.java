@@ -15,10 +15,18 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-
 /** Vehicles with hostile lives, and brute force over them. Groups form, move and part, and trips end and start near every period. */
 final class FuzzedFleet {
-    enum Habit { JITTER, COPY, TRAIL, DRIVE, FLICKER, FLICKER_TOGETHER, PARK, TELEPORT }
+    enum Habit {
+        JITTER,
+        COPY,
+        TRAIL,
+        DRIVE,
+        FLICKER,
+        FLICKER_TOGETHER,
+        PARK,
+        TELEPORT
+    }
 
     final class Group {
         Habit habit;
@@ -63,6 +71,7 @@ final class FuzzedFleet {
         int resting;
         /** Its places in the last 2W ticks, or null between trips. */
         long[] trail;
+
         int silent;
         boolean reported;
         boolean starts;
@@ -122,7 +131,9 @@ final class FuzzedFleet {
 
     /** Mostly just long enough to end a trip, or just too short. */
     private int gap() {
-        return Math.max(1, random.nextInt(4) == 0 ? random.nextInt(2 * window + 2) : window + random.nextInt(-2, 4 + window / 3));
+        return Math.max(
+                1,
+                random.nextInt(4) == 0 ? random.nextInt(2 * window + 2) : window + random.nextInt(-2, 4 + window / 3));
     }
 
     private void upset() {
@@ -155,7 +166,9 @@ final class FuzzedFleet {
             Vehicle vehicle = vehicles.get(i);
             int life = i < restlessRiders ? riderLife : 4 * calm;
             vehicle.resting = vehicle.resting == 0 && random.nextInt(life) == 0 ? gap() : vehicle.resting;
-            vehicle.group = random.nextInt(i < riders ? 6 * window + 20 : 8 * calm) == 0 ? groups.get(random.nextInt(groups.size())) : vehicle.group;
+            vehicle.group = random.nextInt(i < riders ? 6 * window + 20 : 8 * calm) == 0
+                    ? groups.get(random.nextInt(groups.size()))
+                    : vehicle.group;
             if (vehicle.trail == null && i >= riders && random.nextInt(4 * window) == 0) {
                 long id = random.nextLong(4L * vehicles.size() + tick % 1000 * 10);
                 vehicle.id = byId.putIfAbsent(id, vehicle) == null ? id : vehicle.id;
@@ -174,7 +187,8 @@ final class FuzzedFleet {
             case JITTER -> near(group.places[0], group.radiusDm);
             case COPY -> group.places[group.jumpEvery > 5 ? 0 : group.place];
             case TRAIL -> near(group.lately[seat % group.lately.length], group.radiusDm / 10);
-            case DRIVE -> roads.drive(vehicle.point, (long) vehicle.heading[0] * random.nextInt(300), random, vehicle.heading);
+            case DRIVE ->
+                roads.drive(vehicle.point, (long) vehicle.heading[0] * random.nextInt(300), random, vehicle.heading);
             case FLICKER -> near(group.places[vehicle.place], group.radiusDm);
             case FLICKER_TOGETHER -> near(group.places[group.place], group.radiusDm);
             case PARK -> vehicle.point;
@@ -190,7 +204,7 @@ final class FuzzedFleet {
         vehicle.starts = vehicle.trail == null && vehicle.reported;
         if (vehicle.starts) {
             vehicle.trail = new long[2 * window];
-Arrays.fill(vehicle.trail, point);
+            Arrays.fill(vehicle.trail, point);
         }
         vehicle.silent = vehicle.reported ? 0 : vehicle.silent + 1;
         if (vehicle.silent >= window) {
@@ -209,23 +223,36 @@ Arrays.fill(vehicle.trail, point);
             exclude.add(vehicles.get(random.nextInt(vehicles.size())).id);
         }
         Measure measure = random.nextInt(100) < trailPercent ? Measure.TRAIL : Measure.SAME_TICK;
-        return new Query(id, rider, Math.min(mostK, pick(1, 2, 3, 3, 10, 10, 100)), "feed", exclude, Query.AT_ONCE, Query.FOREVER, measure);
+        return new Query(
+                id,
+                rider,
+                Math.min(mostK, pick(1, 2, 3, 3, 10, 10, 100)),
+                "feed",
+                exclude,
+                Query.AT_ONCE,
+                Query.FOREVER,
+                measure);
     }
 
     /** By the measure {@code same_tick}. */
     long score(long rider, long vehicle) {
         long[] one = byId.get(rider).trail;
         long[] other = byId.get(vehicle).trail;
-        return IntStream.range(window, 2 * window).mapToLong(at -> roads.between(one[at], other[at])).sum();
+        return IntStream.range(window, 2 * window)
+                .mapToLong(at -> roads.between(one[at], other[at]))
+                .sum();
     }
 
     /** The k best of the live vehicles. */
     List<Match> best(Query query) {
         long[] rider = byId.get(query.rider()).trail;
         boolean trail = query.measure() == Measure.TRAIL;
-        TreeSet<Match> best = new TreeSet<>(Comparator.comparingLong(Match::score).thenComparingLong(Match::vehicle));
+        TreeSet<Match> best =
+                new TreeSet<>(Comparator.comparingLong(Match::score).thenComparingLong(Match::vehicle));
         for (Vehicle vehicle : vehicles) {
-            if (vehicle.trail == null || vehicle.id == query.rider() || query.exclude().contains(vehicle.id)) {
+            if (vehicle.trail == null
+                    || vehicle.id == query.rider()
+                    || query.exclude().contains(vehicle.id)) {
                 continue;
             }
             long limit = best.size() == query.k() ? best.last().score : trail ? 1000L * window : Long.MAX_VALUE;
@@ -234,13 +261,17 @@ Arrays.fill(vehicle.trail, point);
             for (int at = 2 * window - 1; at >= window && score <= limit; at--) {
                 long least = Long.MAX_VALUE;
                 for (int back = 0; back <= (trail ? window : 0); back++) {
-                    long way = back > 0 && rider[at - back] == rider[at - back + 1] ? least : roads.between(rider[at - back], vehicle.trail[at]);
+                    long way = back > 0 && rider[at - back] == rider[at - back + 1]
+                            ? least
+                            : roads.between(rider[at - back], vehicle.trail[at]);
                     lag = way < least && at == 2 * window - 1 ? back : lag;
                     least = Math.min(least, way);
                 }
                 score += least;
             }
-            if (score <= limit && best.add(new Match(score, vehicle.id, vehicle.silent, lag)) && best.size() > query.k()) {
+            if (score <= limit
+                    && best.add(new Match(score, vehicle.id, vehicle.silent, lag))
+                    && best.size() > query.k()) {
                 best.removeLast();
             }
         }
@@ -256,11 +287,16 @@ Arrays.fill(vehicle.trail, point);
     }
 
     PositionBatch batch() {
-        List<Vehicle> sent = vehicles.stream().filter(vehicle -> vehicle.reported).toList();
+        List<Vehicle> sent =
+                vehicles.stream().filter(vehicle -> vehicle.reported).toList();
         return new PositionBatch(
                 tick,
                 sent.stream().mapToLong(vehicle -> vehicle.id).toArray(),
-                sent.stream().mapToInt(vehicle -> roads.graph.edgeId(Point.edge(vehicle.trail[2 * window - 1]))).toArray(),
-                sent.stream().mapToInt(vehicle -> Point.offset(vehicle.trail[2 * window - 1])).toArray());
+                sent.stream()
+                        .mapToInt(vehicle -> roads.graph.edgeId(Point.edge(vehicle.trail[2 * window - 1])))
+                        .toArray(),
+                sent.stream()
+                        .mapToInt(vehicle -> Point.offset(vehicle.trail[2 * window - 1]))
+                        .toArray());
     }
 }

@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-
 /** Calls shards and regions as a server does, under maps that are cut through the crowds, with ticks that run short of time. */
 final class FuzzedRegions {
     private static final int SHARDS = 3;
@@ -113,7 +112,8 @@ final class FuzzedRegions {
         for (int n = 0; n < 2 * batch.size(); n++) {
             int i = n < batch.size() ? n : 2 * batch.size() - 1 - n;
             long[] point = {fleet.roads.graph.point(batch.edgeIds()[i], batch.offsetsDm()[i])};
-            tables[shardOf(batch.vehicles()[i]) + n / batch.size() * SHARDS].store(batch.tick(), new long[] {batch.vehicles()[i]}, point, 1, new byte[1]);
+            tables[shardOf(batch.vehicles()[i]) + n / batch.size() * SHARDS].store(
+                    batch.tick(), new long[] {batch.vehicles()[i]}, point, 1, new byte[1]);
         }
         for (PositionTable table : tables) {
             table.seal(batch.tick());
@@ -154,14 +154,20 @@ final class FuzzedRegions {
     }
 
     private void load(RegionView view) {
-        IntStream.range(0, servers).forEach(server -> regions.computeIfAbsent(server, _ -> new Region(fleet.roads.index, window, SHARDS, server)));
+        IntStream.range(0, servers)
+                .forEach(server ->
+                        regions.computeIfAbsent(server, _ -> new Region(fleet.roads.index, window, SHARDS, server)));
         byte[][][] replies = new byte[servers][SHARDS][];
         for (int shard = 0; shard < SHARDS; shard++) {
             int asked = shard;
-            List<byte[]> requests = regions.values().stream().map(region -> region.request(asked, view)).toList();
+            List<byte[]> requests = regions.values().stream()
+                    .map(region -> region.request(asked, view))
+                    .toList();
             UnaryOperator<byte[]> together = replicaOf(shard).expect(requests);
             for (int server = 0; server < servers; server++) {
-                replies[server][shard] = fuzz.oneIn(3) ? replicaOf(shard).answer(requests.get(server)) : together.apply(requests.get(server));
+                replies[server][shard] = fuzz.oneIn(3)
+                        ? replicaOf(shard).answer(requests.get(server))
+                        : together.apply(requests.get(server));
             }
         }
         regions.forEach((server, region) -> region.load(view, replies[server], fuzz.workers));
@@ -202,7 +208,13 @@ final class FuzzedRegions {
                 fuzz.expect(
                         query,
                         List.of(rider.silent, fuzz.truth(query)),
-                        List.of(result.riderSilentTicks(), FuzzedFleet.matches(result.vehicles(), result.scoresDm(), result.silentTicks(), result.lagTicks())));
+                        List.of(
+                                result.riderSilentTicks(),
+                                FuzzedFleet.matches(
+                                        result.vehicles(),
+                                        result.scoresDm(),
+                                        result.silentTicks(),
+                                        result.lagTicks())));
             }
         }
     }
@@ -216,7 +228,10 @@ final class FuzzedRegions {
         int steps = fuzz.oneIn(stops) ? fuzz.random.nextInt(6) : Integer.MAX_VALUE;
         for (; steps > 0 && (queue.size() > 0 || search.hasWork()); steps--) {
             for (ProbeBatch batch : search.takeProbes()) {
-                var _ = regions.get(batch.server()).answer(batch.request(), queue).reply.thenAccept(answer -> search.accept(batch, answer));
+                var _ = regions.get(batch.server())
+                        .answer(batch.request(), queue)
+                        .reply
+                        .thenAccept(answer -> search.accept(batch, answer));
             }
             if (steps > 6) {
                 queue.finish(fuzz.workers);

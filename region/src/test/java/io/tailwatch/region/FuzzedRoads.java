@@ -15,10 +15,10 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-
 /** A graph, its index, and distances by Dijkstra that owe nothing to the index. */
 final class FuzzedRoads {
-    static final List<String> KINDS = List.of("grid", "city", "odd", "towns", "line", "country-roads", "long-blocks", "wide", "towns", "vast", "odd");
+    static final List<String> KINDS = List.of(
+            "grid", "city", "odd", "towns", "line", "country-roads", "long-blocks", "wide", "towns", "vast", "odd");
 
     final RoadGraph graph;
     final RoadIndex index;
@@ -56,7 +56,8 @@ final class FuzzedRoads {
             double lat = 0.2 * town;
             double lon = random.nextDouble(0.4);
             for (int at = 0; at < side * side; at++) {
-                int node = builder.addNode((long) town * side * side + at, lat + Math.floorDiv(at, side) * step, lon + (at % side) * step);
+                int node = builder.addNode(
+                        (long) town * side * side + at, lat + Math.floorDiv(at, side) * step, lon + (at % side) * step);
                 for (int other : new int[] {at % side > 0 ? node - 1 : -1, at >= side ? node - side : -1}) {
                     if (other >= 0) {
                         builder.addEdge(edges++, other, node, blockDm > 0 ? blockDm : random.nextInt(1000, 1600));
@@ -66,7 +67,8 @@ final class FuzzedRoads {
             for (int road = town == 0 ? 0 : random.nextInt(1, 4); road > 0; road--) {
                 int one = random.nextInt(town * side * side);
                 int other = town * side * side + random.nextInt(side * side);
-                builder.addEdge(edges++, one, other, (int) (builder.straightMetres(one, other) * random.nextDouble(10, 14)));
+                builder.addEdge(
+                        edges++, one, other, (int) (builder.straightMetres(one, other) * random.nextDouble(10, 14)));
             }
         }
         return builder.build();
@@ -109,7 +111,7 @@ final class FuzzedRoads {
     private long[] row(int source) {
         if (rows[source] == null) {
             long[] row = new long[rows.length];
- rows[source] = row;
+            rows[source] = row;
             Arrays.fill(row, -1);
             PriorityQueue<long[]> queue = new PriorityQueue<>(Comparator.comparingLong(entry -> entry[0]));
             for (long[] next = {0, source}; next != null; next = queue.poll()) {

@@ -46,8 +46,8 @@ public final class RememberedBounds {
 
     private static void require(String what, long bound, IntToLongFunction score, int slot) {
         if (bound > 0 && bound > score.applyAsLong(slot)) {
-            throw new AssertionError("%s has a bound of %d and a score of %d"
-                    .formatted(what, bound, score.applyAsLong(slot)));
+            throw new AssertionError(
+                    "%s has a bound of %d and a score of %d".formatted(what, bound, score.applyAsLong(slot)));
         }
     }
 
