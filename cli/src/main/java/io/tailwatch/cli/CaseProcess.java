@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailwatch.tools.ServerJvm;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.model.BadInputException;
@@ -45,7 +46,7 @@ final class CaseProcess implements CaseSource {
     private static final List<String> JVM_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-XX:MaxRAMPercentage=50",
+            "-XX:MaxRAMPercentage=" + 100 * ServerJvm.heapsShareOfMemory(),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable");

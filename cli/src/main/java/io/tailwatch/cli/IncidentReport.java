@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
@@ -24,7 +25,8 @@ final class IncidentReport {
             List<Result> results,
             Incident.Findings findings,
             Function<List<Sighting>, String> table) {
-        return exclusions(incident.query())
+        return exclusions(incident.query(), findings.absent())
++ findings.absent().warnings().stream().map(line -> "Warning: " + line + "\n").collect(Collectors.joining())
                 + summary(results, findings.sightings(), table)
                 + "The thinnest tick that these results depend on had %d positions.%n".formatted(findings.fewest())
                 + warning(findings.holes())
@@ -34,10 +36,11 @@ final class IncidentReport {
                         .collect(Collectors.joining());
     }
 
-    private static String exclusions(Query query) {
-        return query.exclude().isEmpty()
+    private static String exclusions(Query query, AbsentIds absent) {
+        List<Long> leftOut = query.exclude().stream().filter(number -> !absent.has(number)).toList();
+        return leftOut.isEmpty()
                 ? ""
-                : query.exclude().stream()
+                : leftOut.stream()
                         .map(number -> EvidenceTable.shown(
                                 number,
                                 query.names().exclude().stream()

@@ -81,6 +81,7 @@ final class ReplayCommand implements Callable<Integer> {
                     Objects.requireNonNullElse(settings.window(), ClusterSettings.DEFAULT_WINDOW));
             check.requireCredible(accepted);
             long invalid = replay(settings, positions, queries);
+            check.doubtfulIds().forEach(warning -> System.err.println("Warning: " + warning));
             check.requireLiveRider();
             check.requireMostValid(invalid, accepted);
             check.strayTicks().ifPresent(warning -> System.err.println("Warning: " + warning));

@@ -78,4 +78,31 @@ class LauncherTest {
         assertThat(launch(javaWith("-XX:+PrintCommandLineFlags"), command, Map.of(variable, flag)))
                 .contains("-XX:+Use" + collector + "GC", "Could not find or load main class");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            server | JAVA_TOOL_OPTIONS | -XX:MaxRAMPercentage=25              | MaxHeapSize = 536870912
+            status | JDK_JAVA_OPTIONS  | -Da="b c" -XX:MaxRAMPercentage=25.0  | MaxHeapSize = 536870912
+            server | JAVA_TOOL_OPTIONS | -XX:-ExitOnOutOfMemoryError          | ExitOnOutOfMemoryError = false
+            server | JAVA_TOOL_OPTIONS | -XX:G1HeapRegionSize=4m              | G1HeapRegionSize = 4194304
+            server | JAVA_TOOL_OPTIONS | -Xlog:gc+init                        | [gc,init] Heap Max Capacity
+            """)
+    void theUsersSettingsInJavasOwnVariablesWin(String command, String variable, String flags, String printed)
+            throws IOException {
+        write("conf/server-jvm.options", Files.readString(Path.of("../server/src/main/resources/server-jvm.options")));
+
+        assertThat(launch(javaWith("-XX:MaxRAM=2g -XX:+PrintFlagsFinal"), command, Map.of(variable, flags)))
+                .containsIgnoringWhitespaces(printed);
+    }
+
+    @Test
+    void noAgentIsGivenTwiceAndItsOwnVariableHasTheLastWord() throws IOException {
+        write("conf/server-jvm.options", "");
+        Map<String, String> variables =
+                Map.of("JAVA_TOOL_OPTIONS", "-javaagent:a.jar -Xmx1g", "TAILWATCH_JAVA_OPTS", "-Xmx2g");
+
+        assertThat(launch("echo \"$@\"", "server", variables))
+                .contains("-Xmx1g -Xmx2g -cp")
+                .doesNotContain("javaagent");
+    }
 }

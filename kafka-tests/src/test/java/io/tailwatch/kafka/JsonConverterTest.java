@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Names;
+import io.tailwatch.model.Schedule;
 import java.util.Map;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -45,8 +46,8 @@ class JsonConverterTest {
                     .formatted(number)
                     .getBytes(UTF_8);
             Object value = converter.toConnectData("positions", json).value();
-            Position position =
-                    new Position.Reader(settings).read(new SinkRecord("positions", 0, null, null, null, value, 0));
+            Position position = new PositionReader(settings)
+                    .read(new SinkRecord("positions", 0, null, null, null, value, 0), Schedule.WALL);
             return Names.shown(position.vehicle(), position.name());
         }
     }

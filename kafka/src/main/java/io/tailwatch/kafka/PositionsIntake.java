@@ -22,7 +22,7 @@ final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
 
     private final Placement placement;
-    private final Position.Reader reader;
+    private final PositionReader reader;
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
     private final TailwatchClient client;
@@ -35,7 +35,7 @@ final class PositionsIntake implements Intake {
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
         placement = Placement.of(settings);
-        reader = new Position.Reader(settings);
+        reader = new PositionReader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
@@ -104,7 +104,7 @@ final class PositionsIntake implements Intake {
 
     private @Nullable Position read(SinkRecord record, Schedule schedule) {
         try {
-            Position position = reader.read(record);
+            Position position = reader.read(record, schedule);
             // Not left to the cluster, since a batch of edges has no times.
             if (!placement.isTooOld(position, schedule)) {
                 return position;

@@ -1,12 +1,12 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.tailwatch.model.AsOf;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.IsoTimes;
-import io.tailwatch.model.Metres;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
@@ -20,15 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Where a record has one value, and that value in the forms that producers write. A bad one is a {@link BadInputException}. */
 final class RecordField {
-    private static final ObjectReader ONE_VALUE =
-            Json.MAPPER.readerFor(Object.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final ObjectReader ONE_VALUE = Json.MAPPER
+            .readerFor(Object.class)
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            // Python writes NaN for a missing number.
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
     /** A record, with its value as a map or a struct. */
     record Source(SinkRecord record, Object value) {
@@ -57,9 +59,6 @@ final class RecordField {
 
     /** As seconds this is in the year 5138, and as milliseconds in 1973. */
     private static final long LEAST_MILLIS = 100_000_000_000L;
-
-    /** What producers write for a number that they do not have. Base64 mixes its cases, and comes in fours. */
-    private static final Pattern WORD = Pattern.compile("[A-Z]?[a-z/ -]*|[A-Z/]{1,3}|NaN|NULL|NONE|UNKNOWN");
 
     private final String name;
     private final String[] path;
@@ -97,18 +96,37 @@ final class RecordField {
         return value;
     }
 
-    /** Gives the fields of the record, and of each object on the way to this field. */
-    void forEachBeside(Source source, BiConsumer<String, @Nullable Object> reader) {
+    /** Adds the record's value, and each object on the way to this field, unless the list has it. */
+    void addParents(Source source, List<Object> parents) {
         for (int steps = 0; steps < path.length; steps++) {
             Object parent = after(steps, source);
-            if (parent instanceof Struct struct) {
-                struct.schema()
-                        .fields()
-                        .forEach(field -> reader.accept(field.name(), struct.getWithoutDefault(field.name())));
-            } else if (parent instanceof Map<?, ?> map) {
-                map.forEach((key, value) -> reader.accept(String.valueOf(key), value));
+            if (parent != null
+                    && (parents.isEmpty() || (steps > 0 && parents.stream().noneMatch(one -> one == parent)))) {
+                parents.add(parent);
             }
         }
+    }
+
+    /** Gives the fields of a struct or a map that are not null, and nothing of any other value. */
+    static void forEachOf(Object parent, BiConsumer<String, Object> reader) {
+        BiConsumer<Object, @Nullable Object> unlessNull = (name, value) -> {
+            if (value != null) {
+                reader.accept(String.valueOf(name), value);
+            }
+        };
+        if (parent instanceof Struct struct) {
+            struct.schema()
+                    .fields()
+                    .forEach(field -> unlessNull.accept(field.name(), struct.getWithoutDefault(field.name())));
+        } else if (parent instanceof Map<?, ?> map) {
+            map.forEach(unlessNull);
+        }
+    }
+
+    /** Whether that field of one of its {@link #addParents parents} is this one. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean is(Object parent, String field, Source source) {
+        return field.equals(path[path.length - 1]) && after(path.length - 1, source) == parent;
     }
 
     boolean isIn(Source source) {
@@ -177,7 +195,7 @@ final class RecordField {
     }
 
     /** NaN if it is absent, or no number. */
-    double numberIfAny(Source source) {
+    private double numberIfAny(Source source) {
         Object value = in(source);
         if (value instanceof Number number) {
             return number.doubleValue();
@@ -185,19 +203,7 @@ final class RecordField {
         return value instanceof String text ? Decimals.parse(text) : Double.NaN;
     }
 
-    /** NaN if it is absent or a word. Any other value that is no number is refused, since it may be one in another form. */
-    double optionalNumber(Source source) {
-        Object value = in(source);
-        double number = numberIfAny(source);
-        if (Double.isNaN(number)
-                && value != null
-                && !WORD.matcher(value.toString()).matches()) {
-            throw isNot("a number; a decimal needs its schema, or decimal.format=NUMERIC", value);
-        }
-        return number;
-    }
-
-    double number(Source source) {
+    private double number(Source source) {
         double number = numberIfAny(source);
         if (!Double.isFinite(number)) {
             throw isNot("a number", required(source));
@@ -211,14 +217,6 @@ final class RecordField {
             throw isNot("a whole number from " + least + " to " + most, required(source));
         }
         return (int) number;
-    }
-
-    int decimetres(Source source) {
-        double metres = number(source);
-        if (metres < 0 || metres >= Integer.MAX_VALUE / 10.0) {
-            throw isNot("an offset on an edge", required(source));
-        }
-        return (int) Metres.toDecimetres(Double.toString(metres));
     }
 
     /** From a timestamp of Connect's, ISO 8601 with a zone, or Unix time in s, ms, µs or ns, which their sizes tell apart. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.client.CoordinateBatch;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Date;
@@ -20,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionTest {
     private static Position read(Object value, Map<String, String> settings) {
-        return new Position.Reader(Records.settings(PositionsSink.definition(), settings)).read(Records.of(value));
+        return new PositionReader(Records.settings(PositionsSink.definition(), settings))
+                .read(Records.of(value), Schedule.WALL);
     }
 
     @ParameterizedTest
@@ -181,5 +183,36 @@ class PositionTest {
                         "gps.x"));
         assertThat(position.coordinates()).isEqualTo(new CoordinateBatch.Fix("the-key", 43.5, 7.25));
         assertThat(position.millis()).isEqualTo(5);
+    }
+
+    @Test
+    void whereFixesMayBeOldTheEarliestTimeIsTheFixs() {
+        Map<String, String> phones = Map.of(PositionsSink.MAX_AGE_MS, "6000");
+        String start = "{'device':1,'time':1800000000,'lat':1,'lon':2,";
+
+        assertThat(read(start + "'gps_time':1799999400.25}", phones).millis()).isEqualTo(1_799_999_400_250L);
+        assertThat(read(start + "'gps_time':1800000002}", phones).millis()).isEqualTo(1_800_000_000_000L);
+    }
+
+    @Test
+    void aTimeThatASettingNamesHidesNoOther() {
+        String fix = "{'device':1,'sent':1800000000,'time':1799999400,'lat':1,'lon':2}";
+
+        assertThatThrownBy(() -> read(fix, Map.of("tailwatch.field.time", "sent")))
+                .hasMessageContaining("its own time");
+    }
+
+    @Test
+    void aBearingThatASettingNamesIsTheOnlyOne() {
+        String fix = "{'device':1,'time':1,'lat':1,'lon':2,'heading':270,'course':90}";
+
+        assertThat(read(fix, Map.of("tailwatch.field.bearing", "course")).coordinates())
+                .isEqualTo(new CoordinateBatch.Fix(1, 1, 2, 90, Double.NaN));
+    }
+
+    @Test
+    void aKeyThatItsConverterHasDamagedIsRefused() {
+        assertThatThrownBy(() -> read("{'device':'\\u0000\\ufffd','time':1,'lat':1,'lon':2}", Map.of()))
+                .hasMessageContainingAll("device", "U+FFFD", "converter");
     }
 }

@@ -18,6 +18,7 @@ public final class Hosts {
     private static final String LABEL = "\\w[\\w-]{0,62}";
     private static final Pattern NAME = Pattern.compile("(?=.*[A-Za-z_])(" + LABEL + "\\.)*" + LABEL + "\\.?");
     private static final Pattern AUTHORITY = Pattern.compile("(?:\\[(.*:.*)]|([^:]+))(?::(\\d{1,5})?)?");
+    private static final Pattern MAY_END_IN_A_PORT = Pattern.compile(".*:[1-9]\\d{3}");
 
     private Hosts() {}
 
@@ -44,6 +45,31 @@ public final class Hosts {
         String host = parts.group(1) == null ? parts.group(2) : parts.group(1);
         int port = parts.group(3) == null ? -1 : Integer.parseInt(parts.group(3));
         return Optional.of(new Address(host, port)).filter(address -> isValid(host));
+    }
+
+    /**
+     * The same, and also an IPv6 address without brackets, as orchestrators list them. Its last group could be a port if it has four
+     * decimal digits, so such an address needs the brackets.
+     */
+    public static Optional<Address> parseListed(String text) {
+        boolean isBare = isBareIpv6(text) && !(MAY_END_IN_A_PORT.matcher(text).matches() && isBareIpv6(beforePort(text)));
+        return isBare ? Optional.of(new Address(text, -1)) : parse(text);
+    }
+
+    /** To follow the refusal of a host or URL. Empty unless that has an IPv6 address without its brackets. */
+    public static String bracketsHint(String text) {
+        String authority = text.replaceAll("^\\w+://|/.*", "");
+        return isBareIpv6(authority) || isBareIpv6(beforePort(authority))
+                ? "; put an IPv6 address in brackets, as in [2001:db8::a]:7400"
+                : "";
+    }
+
+    private static boolean isBareIpv6(String text) {
+        return text.contains(":") && !text.contains("[") && isStandard(text);
+    }
+
+    private static String beforePort(String text) {
+        return text.substring(0, Math.max(0, text.lastIndexOf(':')));
     }
 
     public static Optional<Address> of(URI url) {

@@ -53,4 +53,19 @@ class HostsTest {
     void refusesTheRest(String text) {
         assertThat(Hosts.parse(text)).isEmpty();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2001:db8::a", "::1", "fd00::12", "fd00::7400", "2001:db8:0:0:0:0:1:7400", "::ffff:10.0.0.1"})
+    void aListMayHaveAnIpv6AddressWithoutBrackets(String host) {
+        assertThat(Hosts.parseListed(host)).contains(new Hosts.Address(host, -1));
+        assertThat(Hosts.bracketsHint("https://" + host + ":7400/v1")).contains("brackets");
+        assertThat(Hosts.bracketsHint("https://" + Hosts.inUrl(host) + ":x")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2001:db8::a:7400", "::1:8500", "::1:24000", "2001:db8:0:0:0:0:0:1:7400"})
+    void oneThatMayEndInAPortNeedsThem(String text) {
+        assertThat(Hosts.parseListed(text)).isEmpty();
+        assertThat(Hosts.bracketsHint(text)).contains("brackets");
+    }
 }

@@ -1,5 +1,7 @@
 package io.tailwatch.tools;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The Java command of a server that shares this machine with others. */
-final class ServerJvm {
+public final class ServerJvm {
     private static final String MAIN_CLASS = "io.tailwatch.cli.Main";
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final long MIN_HEAP_MB = 512;
@@ -86,7 +88,15 @@ final class ServerJvm {
     }
 
     private static long heapMegabytes(int servers) {
-        return Math.clamp((long) (memoryBytes() * HEAPS_SHARE_OF_MEMORY / servers) >> 20, MIN_HEAP_MB, MAX_HEAP_MB);
+        return Math.clamp((long) (memoryBytes() * heapsShareOfMemory() / servers) >> 20, MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    /** What the JVMs that this one starts may take together. It is less if the user has allowed this one less. */
+    public static double heapsShareOfMemory() {
+        VMOption allowed = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAMPercentage");
+        return allowed.getOrigin() == VMOption.Origin.DEFAULT
+                ? HEAPS_SHARE_OF_MEMORY
+                : Math.min(HEAPS_SHARE_OF_MEMORY, Double.parseDouble(allowed.getValue()) / 100);
     }
 
     private static double memoryBytes() {

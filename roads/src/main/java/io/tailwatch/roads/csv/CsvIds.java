@@ -1,15 +1,11 @@
 package io.tailwatch.roads.csv;
 
+import io.tailwatch.model.Ids;
 import io.tailwatch.model.Names;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** A cell has no type, so only its form tells a name from a number that a program has written in its own way. */
 public final class CsvIds {
-    /** What R, pandas, databases and spreadsheets write for an empty field. */
-    private static final Set<String> ABSENT =
-            Set.of("", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NULL", "null", "None", "\\N");
-
     /**
      * With a sign, a fraction, an exponent or thousands separators. No program writes a leading zero, a plus sign or a bare
      * exponent, so 007, a telephone number and 3E1234 are names, like the 20 digits of a SIM card.
@@ -20,7 +16,7 @@ public final class CsvIds {
     private CsvIds() {}
 
     public static boolean isAbsent(String cell) {
-        return ABSENT.contains(cell);
+        return Ids.isEmptyField(cell);
     }
 
     /** Otherwise it is absent or a number, though perhaps none that an id can be. */

@@ -10,8 +10,8 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.EarlierRoads;
+import io.tailwatch.model.Ids;
 import io.tailwatch.model.Metres;
-import io.tailwatch.model.Names;
 import io.tailwatch.model.Ticks;
 import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
@@ -275,13 +275,13 @@ public final class CsvTable implements AutoCloseable {
     }
 
     static boolean startsAsNumber(String field) {
-        String text = field.stripLeading();
+        String text = stripped(field);
         return !text.isEmpty() && "0123456789-+.".indexOf(text.charAt(0)) >= 0;
     }
 
     private static boolean isBlankFrom(CsvRecord fields, int first) {
         for (int i = first; i < fields.getFieldCount(); i++) {
-            if (!fields.getField(i).isBlank()) {
+            if (!stripped(fields.getField(i)).isEmpty()) {
                 return false;
             }
         }
@@ -295,7 +295,24 @@ public final class CsvTable implements AutoCloseable {
 
     /** The field without the spaces around it. */
     public String text(int column) {
-        return Objects.requireNonNull(row).getField(column).strip();
+        return stripped(Objects.requireNonNull(row).getField(column));
+    }
+
+    /** {@link String#strip} keeps no-break spaces. */
+    private static String stripped(String field) {
+        int from = 0;
+        int to = field.length();
+        while (from < to && isSpace(field.charAt(from))) {
+            from++;
+        }
+        while (from < to && isSpace(field.charAt(to - 1))) {
+            to--;
+        }
+        return field.substring(from, to);
+    }
+
+    private static boolean isSpace(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c);
     }
 
     /** A whole number from min to max. */
@@ -322,16 +339,20 @@ public final class CsvTable implements AutoCloseable {
         return holdsName(column) ? name(text(column)) : Long.toString(integer(column, 0, Long.MAX_VALUE));
     }
 
-    /** Checks a name in this row. Different bytes that are no UTF-8 are read alike, which would merge their names. */
+    /** Checks a name in this row. */
     public String name(String text) {
-        if (text.indexOf('\uFFFD') >= 0) {
-            throw errorAt(line, "the name " + quote(text) + " is not in UTF-8; save the file in that encoding");
+        requireUtf8(text);
+        String fault = Ids.fault(text);
+        if (fault != null) {
+            throw error(fault);
         }
-        try {
-            Names.check(text);
-            return text;
-        } catch (BadInputException noName) {
-            throw error(String.valueOf(noName.getMessage()));
+        return text;
+    }
+
+    /** For a name in this row. Its fault is that of the whole file. */
+    public void requireUtf8(String name) {
+        if (Ids.isDamaged(name)) {
+            throw errorAt(line, "the name " + quote(name) + " is not in UTF-8; save the file in that encoding");
         }
     }
 

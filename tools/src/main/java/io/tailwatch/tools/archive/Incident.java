@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
@@ -35,8 +36,8 @@ public final class Incident {
     /** The ticks that one cluster served, with its roads and window. */
     private record Part(Run ticks, Evidence evidence, ArchiveOrigin origin, RoadGraph graph) {}
 
-    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, and the fewest positions in one of those. */
-    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes, int fewest) {}
+    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, the fewest positions in one of those, and the query's ids that have none. */
+    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes, int fewest, AbsentIds absent) {}
 
     /** @param positions how many the whole tick had */
     private record Excerpt(PositionBatch wanted, int positions) {}
@@ -196,6 +197,7 @@ public final class Incident {
                 parts.stream().mapToInt(part -> part.origin().window()).max().orElseThrow();
         IncidentPaths paths = new IncidentPaths(longestWindow, query, results);
         long oldest = Math.max(0, fromTick() - parts.getFirst().origin().window() + 1);
+        AbsentIds absent = new AbsentIds(List.of(query));
         IntStream.Builder positions = IntStream.builder();
         Run needed = new Run(parts.getFirst().origin().oldestNeededBy(fromTick(), query.measure()), untilTick());
         long first = needed.first();
@@ -206,8 +208,11 @@ public final class Incident {
                         part.evidence()
                                 .read(
                                         stretches.get(i),
-                                        Selection.of(paths::hasTrackOf),
-                                        (tick, all) -> wanted.add(new Excerpt(paths.wantedOf(tick), all)));
+                                        Selection.of(vehicle -> paths.hasTrackOf(vehicle) || query.exclude().contains(vehicle)),
+                                        (tick, all) -> {
+absent.see(tick);
+wanted.add(new Excerpt(paths.wantedOf(tick), all));
+});
                         return wanted;
                     })
                     .forEach(ticks -> ticks.forEach(tick -> {
@@ -218,12 +223,25 @@ public final class Incident {
                     }));
             first = part.ticks().last() + 1;
         }
+        if (!absent.isEmpty()) {
+            offerVehicles(results, absent);
+        }
         int[] counts = positions.build().toArray();
         PositionCounts around = new PositionCounts(archive, needed);
         return new Findings(
                 paths.toGeoJson(parts.getLast().origin(), stood),
                 paths.sightings(),
                 Hole.among(needed.first(), counts, around.before(), around.after()),
-                Arrays.stream(counts).min().orElseThrow());
+                Arrays.stream(counts).min().orElseThrow(), absent);
+    }
+
+    /** Those that were listed, and those of the last tick. */
+    private void offerVehicles(List<Result> results, AbsentIds absent) throws IOException {
+        for (Result result : results) {
+            for (int i = 0; i < result.vehicles().length; i++) {
+                absent.offer(result.vehicles()[i], result.names().vehicle(i));
+            }
+        }
+        parts.getLast().evidence().read(new Run(untilTick(), untilTick()), Selection.ALL, (tick, _) -> absent.offer(tick));
     }
 }

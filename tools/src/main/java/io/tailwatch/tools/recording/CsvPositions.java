@@ -1,12 +1,16 @@
 package io.tailwatch.tools.recording;
 
+import java.util.Collections;
+import java.util.Collection;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
-import io.tailwatch.model.FixQuality;
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.roads.PositionFields;
-import io.tailwatch.roads.PositionFields.Field;
+import io.tailwatch.model.fix.FixQuality;
+import io.tailwatch.model.fix.PositionFields;
+import io.tailwatch.model.fix.PositionFields.Field;
+import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.StatedPlaces;
 import io.tailwatch.roads.csv.BadRowException;
 import io.tailwatch.roads.csv.CsvIds;
 import io.tailwatch.roads.csv.CsvTable;
@@ -45,18 +49,14 @@ final class CsvPositions implements Positions {
         final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
         final Fixes fixes = new Fixes();
         final Map<Integer, FixQuality> qualities = new TreeMap<>();
-        final PositionFields fields;
+        final PositionFields fields = new PositionFields();
 
         /** Whether an offset with decimals would be off its edge if its mark parted thousands. */
         boolean markIsDecimal;
-
-        Rows(RoadGraph graph) {
-            fields = new PositionFields(graph);
-        }
     }
 
     CsvPositions(Path file, RoadGraph graph, Snapping snapping) {
-        Rows rows = new Rows(graph);
+        Rows rows = new Rows();
         try (CsvTable table = CsvTable.open(file)) {
             int tick = table.column("tick");
             Map<Integer, Field> columns = columns(table);
@@ -130,11 +130,19 @@ final class CsvPositions implements Positions {
             if (field == Field.VEHICLE && table.holdsName(column)) {
                 fields.setVehicle(table.text(column));
             } else if (!CsvIds.isAbsent(table.text(column))) {
-                fields.set(field, field == Field.VEHICLE_NAME ? table.text(column) : table.number(column));
+                fields.set(
+                        field,
+                        table.names().get(column),
+                        field == Field.VEHICLE_NAME ? table.text(column) : table.number(column));
             }
         });
-        String fault = fields.fault();
+        String fault = StatedPlaces.fault(fields, graph);
         if (fault != null && !fields.hasVehicle()) {
+            columns.forEach((column, field) -> {
+                if (field == Field.VEHICLE || (field == Field.VEHICLE_NAME && !table.has("vehicle"))) {
+                    table.requireUtf8(table.text(column));
+                }
+            });
             throw table.error(fault);
         }
         for (Map.Entry<Integer, FixQuality> quality : rows.qualities.entrySet()) {
@@ -144,9 +152,7 @@ final class CsvPositions implements Positions {
                     : quality.getValue().fault(table.names().get(column), table.number(column));
         }
         String name = fields.name();
-        if (fault == null
-                && name != null
-                && !name.equals(nameByVehicle.computeIfAbsent(fields.vehicle(), _ -> table.name(name)))) {
+        if (fault == null && name != null && !name.equals(nameByVehicle.computeIfAbsent(fields.vehicle(), _ -> name))) {
             throw table.error("the name " + BadInputException.quote(name)
                     + " has the same number as an earlier row's; give this vehicle another name");
         }
@@ -164,7 +170,7 @@ final class CsvPositions implements Positions {
             return;
         }
         if (fault == null) {
-            rows.fixes.add(fields.vehicle(), tick, batch.size(), fields.fix());
+            rows.fixes.add(fields.vehicle(), tick, batch.size(), Fix.of(fields));
         } else {
             note(table.error(fault));
         }
@@ -223,6 +229,11 @@ final class CsvPositions implements Positions {
     @Override
     public @Nullable String nameOf(long vehicle) {
         return nameByVehicle.get(vehicle);
+    }
+
+    @Override
+    public Collection<String> names() {
+        return Collections.unmodifiableCollection(nameByVehicle.values());
     }
 
     @Override

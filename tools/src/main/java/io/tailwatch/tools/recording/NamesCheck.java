@@ -2,6 +2,10 @@ package io.tailwatch.tools.recording;
 
 import static io.tailwatch.model.BadInputException.quote;
 
+import java.util.Set;
+import java.util.ArrayList;
+import java.io.IOException;
+import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
@@ -10,7 +14,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Refuses queries whose names would mean other vehicles of the recording than their author did. */
+/** Refuses queries whose names would mean other vehicles of the recording than their author did, and questions those that may. */
 final class NamesCheck {
     /** What parts or encloses a list in JSON, Python, R or SQL. */
     private static final Pattern OF_A_LIST = Pattern.compile("[,;|\\[\\]{}()'\"]");
@@ -32,6 +36,45 @@ final class NamesCheck {
                 }
             }
             requireNoSplitName(query, positions);
+        }
+    }
+
+    /** Reads the positions from their start, and only as far as it must. */
+    static List<String> warnings(List<Query> queries, Positions positions) throws IOException {
+        AbsentIds absent = new AbsentIds(queries);
+        long[] ticks = positions.ticks();
+        positions.rewind();
+        for (int i = 0; i < ticks.length && !absent.isEmpty(); i++) {
+            absent.see(positions.read(ticks[i]));
+        }
+        positions.rewind();
+        for (int i = 0; i < ticks.length && !absent.isEmpty(); i++) {
+            absent.offer(positions.read(ticks[i]));
+        }
+        positions.rewind();
+        List<String> warnings = new ArrayList<>(absent.warnings());
+        Set<Long> excluded = queries.stream()
+                .flatMap(query -> query.exclude().stream())
+                .filter(vehicle -> !absent.has(vehicle))
+                .collect(Collectors.toSet());
+        positions.names().stream()
+                .filter(name -> !excluded.isEmpty() && isReadAsOneOf(name, excluded))
+                .findFirst()
+                .ifPresent(name -> warnings.add("in exclude, %s would mean another vehicle, which is left out. To leave out the one of that name, write its number, %d."
+                        .formatted(quote(name), Names.number(name))));
+        return warnings;
+    }
+
+    /** As the name {@code 12.0} is read as 12, and {@code NA 123} as 123. */
+    private static boolean isReadAsOneOf(String name, Set<Long> vehicles) {
+        try {
+            List<String> ids = QueriesFile.idsIn(name);
+            return ids.size() == 1
+                    && !ids.getFirst().equals(name)
+                    && vehicles.contains(Names.number(ids.getFirst()))
+                    && !vehicles.contains(Names.number(name));
+        } catch (NumberFormatException _) {
+            return false;
         }
     }
 

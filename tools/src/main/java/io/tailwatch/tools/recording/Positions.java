@@ -1,5 +1,7 @@
 package io.tailwatch.tools.recording;
 
+import java.util.List;
+import java.util.Collection;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
@@ -45,6 +47,11 @@ public interface Positions extends AutoCloseable {
     /** The name that holds this number anywhere in the file. */
     default @Nullable String nameOf(long vehicle) {
         return null;
+    }
+
+    /** Every name in the file. */
+    default Collection<String> names() {
+        return List.of();
     }
 
     /** How many offsets are above 0 but too small to make a decimetre. */

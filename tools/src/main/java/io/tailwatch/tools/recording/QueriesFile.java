@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}, and optionally {@code exclude} and {@code measure}. */
 public final class QueriesFile {
+    /** A no-break space before three digits may part thousands, and is left for {@link CsvIds} to refuse. */
+    private static final Pattern SPACES = Pattern.compile("\\s+|(?!(?<=\\d)[\\u00A0\\u202F]\\d{3}\\b)\\p{Z}");
+
     private QueriesFile() {}
 
     /** The queries, all in the default feed, in order of first tick and then of id. */
@@ -80,10 +83,8 @@ public final class QueriesFile {
     /** Each as a name or a plain number. */
     private static List<String> excluded(CsvTable table, int column) {
         try {
-            List<String> ids = Pattern.compile("\\s+")
-                    .splitAsStream(table.text(column))
-                    .filter(id -> !CsvIds.isAbsent(id))
-                    .map(id -> CsvIds.isName(id) ? table.name(id) : Long.toString(requireId(WholeNumbers.parse(id))))
+            List<String> ids = idsIn(table.text(column)).stream()
+                    .map(id -> Names.nameOf(id) == null ? id : table.name(id))
                     .toList();
             if (ids.size() <= Query.MAX_EXCLUDED) {
                 return ids;
@@ -92,6 +93,14 @@ public final class QueriesFile {
             // Reported below, like too many.
         }
         throw table.badField(column, "at most " + Query.MAX_EXCLUDED + " vehicle ids with spaces between them");
+    }
+
+    /** The ids that a cell of {@code exclude} means. Throws a {@link NumberFormatException} for a number that is none. */
+    static List<String> idsIn(String cell) {
+        return SPACES.splitAsStream(cell)
+                .filter(id -> !CsvIds.isAbsent(id))
+                .map(id -> CsvIds.isName(id) ? id : Long.toString(requireId(WholeNumbers.parse(id))))
+                .toList();
     }
 
     private static long requireId(long number) {

@@ -240,6 +240,11 @@ public final class RecordingCheck {
                 .findFirst();
     }
 
+    /** A warning for each rider and excluded vehicle that has no position, or may be another than was meant. */
+    public List<String> doubtfulIds() throws IOException {
+        return NamesCheck.warnings(queries, positions);
+    }
+
     /** Refuses a recording whose every result is {@code no_path}, with the likely cause. */
     public void requireLiveRider() {
         if (!riderLive && !queries.isEmpty()) {

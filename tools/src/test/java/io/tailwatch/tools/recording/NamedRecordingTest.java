@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -142,6 +144,28 @@ class NamedRecordingTest {
 
             assertThat(batch.offsetsDm()).containsExactly(-1, 20);
             assertThat(positions.whyInvalid()).contains("1 of 2 rows", "line 2: its own");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '/', textBlock = """
+            ann / 12.0            / 12 has no position        / "12.0" nearly
+            ann / NA 123          / 123 has no position       / "NA 123" nearly
+            ann / MU\u0308-TX-12 / has no position           / "M\u00dc-TX-12" nearly
+            ann / M\u00dc-TX-21x / has no position           / changes nothing
+            ann / cab-91          / "cab-91" has no position  / "cab-9" nearly
+            ann / 005             / "005" has no position     / Vehicle 5 nearly
+            Ann / 5               / rider "Ann" has no        / "ann" nearly
+            ann / NA 7            / "NA 7" would mean another / write its number
+            ann / 5\u00a0cab-9\u00a0 /                     /
+            """)
+    void anIdThatMatchesNoVehicleIsQuestioned(String rider, String exclude, String cause, String hint) throws IOException {
+        String rows = Stream.of("ann", "5", "7", "NA 7", "12.0", "NA 123", "M\u00dc-TX-12", "cab-9")
+                .collect(Collectors.joining(";8;9;1\n", "vehicle_name;tick;edge;offset_m\n", ";8;9;1\n"));
+        try (Positions positions = Positions.open(Files.writeString(folder.resolve("p.csv"), rows), ROAD)) {
+            List<String> warnings = NamesCheck.warnings(queriesOf("1;%s;1;8;8;%s".formatted(rider, exclude)), positions);
+
+            assertThat(warnings).hasSize(cause == null ? 0 : 1).allSatisfy(line -> assertThat(line).contains(cause, hint));
         }
     }
 }

@@ -4,10 +4,12 @@ import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Ids;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.model.fix.BatchTime;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
@@ -73,7 +75,7 @@ record CheckedPositions(
         var kept = new VehicleNames.Builder(vehicles.length + 1, sent.bytes());
         for (int i = 0; i < vehicles.length; i++) {
             long number = hasher.numberOfAscii(sent.array(), sent.start(i), sent.length(i));
-            if (number >= 0 && number == vehicles[i]) {
+            if (number >= 0 && number == vehicles[i] && Ids.isSoundAscii(sent.array(), sent.start(i), sent.length(i))) {
                 kept.set(i, sent, i);
             } else if (sent.has(i)) {
                 String name = Objects.requireNonNull(sent.name(i));
@@ -88,17 +90,16 @@ record CheckedPositions(
         return kept.build();
     }
 
-    /** Bytes that are no UTF-8 have been read as another name, and so have another number too. */
     private static @Nullable String whyNotNamed(long vehicle, String name) {
-        try {
-            long number = Names.number(name);
-            return number == vehicle
-                    ? null
-                    : "vehicle is %s, but the number of %s is %d"
-                            .formatted(Long.toUnsignedString(vehicle), BadInputException.quote(name), number);
-        } catch (BadInputException noName) {
-            return "vehicle: " + noName.getMessage();
+        String fault = Ids.fault(name);
+        if (fault != null) {
+            return "vehicle: " + fault;
         }
+        long number = Names.number(name);
+        return number == vehicle
+                ? null
+                : "vehicle is %s, but the number of %s is %d"
+                        .formatted(Long.toUnsignedString(vehicle), BadInputException.quote(name), number);
     }
 
     static Refusal tooMany() {

@@ -3,6 +3,8 @@ package io.tailwatch.gateway.http.positions;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.fix.BatchTime;
+import io.tailwatch.model.fix.OwnTime;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;

@@ -8,8 +8,12 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.roads.PositionFields;
-import io.tailwatch.roads.PositionFields.Field;
+import io.tailwatch.model.fix.BatchTime;
+import io.tailwatch.model.fix.FieldMeaning;
+import io.tailwatch.model.fix.FixQuality;
+import io.tailwatch.model.fix.OwnTime;
+import io.tailwatch.model.fix.PositionFields;
+import io.tailwatch.model.fix.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
 import java.util.function.LongConsumer;
@@ -115,7 +119,8 @@ final class PositionsJson {
             } else if (meaning.isTick()) {
                 batch.noteOwnTick(text());
             } else if (meaning.quality() != null) {
-                batch.noteFault(meaning.quality().fault(meaning.name(), text()));
+                batch.noteFault(meaning.quality()
+                        .fault(meaning.name(), in.currentToken().isStructStart() ? unwrapped() : text()));
             } else if (meaning.asTime() != OwnTime.Naming.NO) {
                 batch.noteTime(meaning, OwnTime.read(meaning.name(), in));
             }
@@ -141,17 +146,31 @@ final class PositionsJson {
             return;
         }
         if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-            fields.set(field, in.getLongValue());
+            fields.set(field, name, in.getLongValue());
         } else if (in.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !in.isNaN()) {
-            fields.set(field, in.getTextCharacters(), in.getTextOffset(), in.getTextLength());
+            fields.set(field, name, in.getTextCharacters(), in.getTextOffset(), in.getTextLength());
         } else if (in.hasToken(JsonToken.VALUE_STRING) && field == Field.VEHICLE) {
             fields.setVehicle(in.getText());
         } else if (in.currentToken().isStructStart()) {
-            fields.set(field, skipStructure());
+            fields.set(field, name, skipStructure());
         } else {
-            fields.set(field, field == Field.VEHICLE_NAME ? text() : text().strip());
+            fields.set(field, name, field == Field.VEHICLE_NAME ? text() : text().strip());
         }
         batch.noteField(field, name);
+    }
+
+    /** The text that an object only wraps, or else as {@link #skipStructure}. */
+    private String unwrapped() throws IOException {
+        if (!in.hasToken(JsonToken.START_OBJECT)) {
+            return skipStructure();
+        }
+        String text = "";
+        for (int count = 0; in.nextToken() == JsonToken.FIELD_NAME; count++) {
+            boolean wraps = count == 0 && FixQuality.isWrapper(in.currentName());
+            text = in.nextToken().isScalarValue() && wraps ? text() : "{...}";
+            in.skipChildren();
+        }
+        return text;
     }
 
     /** Returns a text that stands for the object or array, and is empty if that is. */

@@ -6,12 +6,16 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Ticks;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.model.fix.BatchTime;
+import io.tailwatch.model.fix.FieldMeaning;
+import io.tailwatch.model.fix.OwnTime;
+import io.tailwatch.model.fix.PositionFields;
+import io.tailwatch.model.fix.PositionFields.Field;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
-import io.tailwatch.roads.PositionFields;
-import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
+import io.tailwatch.roads.StatedPlaces;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -54,7 +58,7 @@ final class StatedBatch {
     private final IntArrayList indexOfFix = new IntArrayList();
 
     // The position being read.
-    final PositionFields fields;
+    final PositionFields fields = new PositionFields();
     private final Set<Field> named = EnumSet.noneOf(Field.class);
     private @Nullable String firstFault;
     private int times;
@@ -62,7 +66,6 @@ final class StatedBatch {
     StatedBatch(RoadGraph graph, Schedule schedule) {
         this.graph = graph;
         this.schedule = schedule;
-        fields = new PositionFields(graph);
     }
 
     /** Gives the tick. */
@@ -131,11 +134,11 @@ final class StatedBatch {
     }
 
     void endPosition() {
-        String fault = firstFault == null ? fields.fault() : firstFault;
+        String fault = firstFault == null ? StatedPlaces.fault(fields, graph) : firstFault;
         if (fault != null) {
             addInvalid(fault);
         } else if (!fields.isOnEdge()) {
-            fixes.add(fields.fix());
+            fixes.add(Fix.of(fields));
             indexOfFix.add(positions.size());
             positions.add(fields.vehicle(), fields.name(), 0, 0);
         } else if (((fields.edgeId() | fields.offsetDm()) & ~(long) Integer.MAX_VALUE) != 0) {
@@ -221,9 +224,9 @@ final class StatedBatch {
         Arrays.fill(shares, Double.NaN);
         for (StatedTime own : ownTimes) {
             double share = own.time().shareOfTick(batchTime);
-            String fault = Double.isNaN(share) ? own.time().fault(own.meaning().asTime(), batchTime) : null;
+            String fault = Double.isNaN(share) ? own.time().fault(own.meaning(), batchTime) : null;
             if (fault != null) {
-                faults.putIfAbsent(own.index(), "its own " + own.meaning().name() + " " + fault);
+                faults.putIfAbsent(own.index(), fault);
             }
             // Of a position's times the earliest is the fix's, and a later one is when the device sent it.
             if (Double.isNaN(shares[own.index()]) || share < shares[own.index()]) {

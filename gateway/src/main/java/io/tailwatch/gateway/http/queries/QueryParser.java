@@ -258,6 +258,7 @@ final class QueryParser {
         Id riding = required("rider", StatedIds.one("rider", rider, riderText, riderName));
         List<Id> excluded = StatedIds.excluded(exclude, excludeText, excludeNames);
         StatedIds.requireDistinctNumbers(riding, excluded);
+        StatedIds.requireUsable(query, riding, excluded);
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }

@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http.queries;
 import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.Ids;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.LargeIds;
 import java.util.ArrayList;
@@ -105,6 +106,20 @@ final class StatedIds {
             if (rival != null) {
                 throw new Refusal(400, "the names %s and %s have one number; rename one".formatted(rival, one));
             }
+        }
+    }
+
+    /** Only for a start, so that a query which has such a name already can be read and ended. */
+    static void requireUsable(Id query, Id rider, List<Id> excluded) {
+        requireUsable("query", query);
+        requireUsable("rider", rider);
+        excluded.forEach(id -> requireUsable("an id in exclude", id));
+    }
+
+    private static void requireUsable(String field, Id id) {
+        String fault = id.name() == null ? null : Ids.fault(id.name());
+        if (fault != null) {
+            throw new Refusal(400, field + ": " + fault);
         }
     }
 }

@@ -56,7 +56,12 @@ class LatestPlacesTest {
             6000 | 'gps_time':1484035208                                         | late
             0    | 'time':1799999999.5                                           | late
             6000 | 'time':null                                                   | accepted
-            6000 | 'time':1800000002                                             | invalid
+            1000 | 'time':1800000002                                             | invalid
+            6000 | 'time':1800000002                                             | accepted
+            6000 | 'time':1800000006999                                          | accepted
+            6000 | 'time':1800000007                                             | invalid
+            90000 | 'time':1800000011                                            | invalid
+            6000 | 'ts':1800000002; 'ts':1800000004; 'ts':1800000003             | conflict accepted conflict
             6000 | 'time':'2027-01-15T07:59:58'                                  | invalid
             6000 | 'time':1799999900,'accuracy':2000                             | invalid
             6000 | 'fixTime':1799999900,'deviceTime':1800000000                  | late

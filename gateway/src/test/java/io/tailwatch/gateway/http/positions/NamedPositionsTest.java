@@ -54,7 +54,7 @@ class NamedPositionsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"cab-7", "007", "5.0", "-5", " 5", "9223372036854775808", "B\u00e4r/7 %41+?#<b>\ud83d\ude95"})
+            strings = {"cab-7", "007", "5.0", "-5", "5 5", "9223372036854775808", "B\u00e4r/7 %41+?#<b>\ud83d\ude95"})
     void aNameIsOneVehicleInJsonInBinaryAndInAPath(String name) {
         postJson("'vehicle':'" + name + "'", "'vehicle':'6'").assertJson("{'tick':1,'accepted':2,'rejected':[]}");
         postNamed(PositionBatchCodec.encodeNamed(batchOf(2, "6", name)))
@@ -93,7 +93,8 @@ class NamedPositionsTest {
             'vehicle':'cab','vehicle_name':''                         |
             'vehicle':'','vehicle_name':'cab'                         |
             'vehicle':N,'vehicle_name':'van'                          | is another id
-            'vehicle':'van','vehicle_name':'cab'                      | is another id
+            'vehicle':'cab','vehicle_name':'van'                      |
+            'vehicle':'null','vehicle_name':'cab'                     | when they have no id
             'vehicle':'cab','vehicle_text':'5'                        | vehicle_text is 5
             'vehicle':'LONG'                                          | at most 256 characters
             'vehicle':'half \\ud83d'                                  | unpaired surrogate

@@ -40,9 +40,9 @@ class QueryNamesTest {
             "100%",
             "%41",
             "a b+c",
-            " ",
+            "a \t b",
             "a;b?c#d&e=f",
-            "line\r\nbreak\0",
+            "line\r\n\0break",
             "\"\\",
             "Zoë",
             "results",
@@ -57,6 +57,22 @@ class QueryNamesTest {
 
     private Query stored(String id) {
         return api.cluster.book.find(Names.number(id)).orElseThrow().query();
+    }
+
+    @Test
+    void aStoredNameThatNoNewQueryMayHaveCanStillBeReadAndEnded() {
+        for (String name : List.of("null", " ", "ride\0", "B\ufffdr")) {
+            String path = "/v1/queries/" + UrlPaths.encoded(name);
+            send("PUT", path, Map.of("rider", 5)).assertRefused(400, "query: ");
+            api.cluster.book.addNow(List.of(Query.of(name, name, 1)));
+
+            assertThat(api.get(path).json().get("rider_name").asText()).isEqualTo(name);
+            TestGateway.Reply ended = name.equals("null")
+                    ? api.send("DELETE", path, "")
+                    : send("POST", "/v1/changes", List.of(Map.of("query", name, "end", true, "as_of", 1)));
+            assertThat(ended.status()).isEqualTo(200);
+            assertThat(ended.body()).contains("last_tick");
+        }
     }
 
     @Test

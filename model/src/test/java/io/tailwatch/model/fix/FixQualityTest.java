@@ -1,4 +1,4 @@
-package io.tailwatch.model;
+package io.tailwatch.model.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,11 +1,13 @@
-package io.tailwatch.gateway.http.positions;
+package io.tailwatch.model.fix;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value Unix seconds, unless the form is a number
  */
-record OwnTime(Form form, double value) {
-    enum Form {
+public record OwnTime(Form form, double value) {
+    public enum Form {
         NUMBER,
         DATE,
         /** An old fix in one zone is a current one in another, so it fits no tick. */
@@ -30,7 +32,7 @@ record OwnTime(Form form, double value) {
     }
 
     /** Whether a field holds the time of the fix. */
-    enum Naming {
+    public enum Naming {
         SURELY,
         /** Only if it holds a time at all. */
         PERHAPS,
@@ -39,13 +41,14 @@ record OwnTime(Form form, double value) {
 
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[^A-Za-z0-9]+|(?<=[a-z])(?=[A-Z])");
     private static final String WORD =
-            "gps|gnss|fix|location|position|event|device|vehicle|recorded|measured|captured|observed|unix|epoch|utc|iso|(m|u|n|milli|micro|nano|_)(s|secs?|seconds)";
+            "gps|gnss|fix|location|position|event|device|vehicle|recorded|measured|captured|observed|unix|epoch|utc|iso"
+                    + "|in(?=_?[muns])|(m|u|n|milli|micro|nano|_)(s|secs?|seconds)|(milli|micro|nano)(?=_s)";
     private static final String BEFORE = "_?((" + WORD + ")_?)*";
     private static final String AFTER = "(_?(" + WORD + "))*";
 
     /** Any other word makes it the time of something else, such as a pickup or a report's arrival. */
-    private static final Pattern SURE_NAMES =
-            Pattern.compile(BEFORE + "((date_?)?time(_?stamp)?|ts|tst|(?<=ed_?)at(_?time)?)" + AFTER);
+    private static final Pattern SURE_NAMES = Pattern.compile(BEFORE
+            + "((date_?)?time(_?stamp)?|ts|tst|((?<=ed_?)|(fix|locat|calculat|sampl|acquir)ed_?)at(_?time)?)" + AFTER);
 
     private static final Pattern LIKELY_NAMES = Pattern.compile(BEFORE + "(tick|epoch)" + AFTER + "|t");
     private static final int LONGEST_TEXT = 80;
@@ -59,8 +62,7 @@ record OwnTime(Form form, double value) {
     private static final double FIRST_DATE_SECONDS = 1e9;
     private static final double LAST_DATE_SECONDS = 4e9;
 
-    /** A fix is made a moment before it is put into a batch, and by another clock. */
-    private static final double SLACK_SECONDS = 1;
+    private static final double SLACK_SECONDS = BatchTime.SLACK_MILLIS / 1e3;
 
     /** A number that is a GPS time within this of the tick is not taken for a Unix time of ten years before. */
     private static final double LATEST_SENDING_SECONDS = 14 * 3600;
@@ -79,7 +81,7 @@ record OwnTime(Form form, double value) {
     }
 
     /** Reads the parser's value. Null if it is one that senders give for "none". */
-    static @Nullable OwnTime read(String name, JsonParser in) throws IOException {
+    public static @Nullable OwnTime read(String name, JsonParser in) throws IOException {
         OwnTime time = switch (in.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new OwnTime(Form.NUMBER, in.getDoubleValue());
@@ -87,6 +89,26 @@ record OwnTime(Form form, double value) {
             case START_ARRAY -> in.nextToken() == JsonToken.END_ARRAY ? null : ofList(in);
             default -> in.getText().isBlank() ? null : ofText(name, in.getText().strip());
         };
+        return unlessNone(time);
+    }
+
+    /** The same for a value that a converter has read: a number, a text, an instant, a map or a list. */
+    public static @Nullable OwnTime of(String name, Object value) {
+        if (value instanceof Number number) {
+            return unlessNone(new OwnTime(Form.NUMBER, number.doubleValue()));
+        }
+        if (value instanceof Instant instant) {
+            return unlessNone(of(Form.DATE, instant));
+        }
+        try (JsonParser in = Json.MAPPER.valueToTree(value).traverse()) {
+            in.nextToken();
+            return read(name, in);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static @Nullable OwnTime unlessNone(@Nullable OwnTime time) {
         return time != null && (time.value > 0 || time.form == Form.UNREADABLE) ? time : null;
     }
 
@@ -124,7 +146,7 @@ record OwnTime(Form form, double value) {
     private static Optional<Instant> httpDate(String text) {
         try {
             return Optional.of(DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from));
-        } catch (DateTimeParseException _) {
+        } catch (DateTimeParseException noDate) {
             return Optional.empty();
         }
     }
@@ -133,9 +155,13 @@ record OwnTime(Form form, double value) {
         return new OwnTime(form, (double) time.toEpochMilli() / 1000);
     }
 
-    /** What is wrong with it if it has no {@link #shareOfTick}, to follow the field's name. */
-    @Nullable
-    String fault(Naming naming, BatchTime batch) {
+    /** What is wrong with it if it has no {@link #shareOfTick}. Null if the field is then ignored. */
+    public @Nullable String fault(FieldMeaning field, BatchTime batch) {
+        String cause = cause(field.asTime(), batch);
+        return cause == null ? null : "its own " + field.name() + " " + cause;
+    }
+
+    private @Nullable String cause(Naming naming, BatchTime batch) {
         if (form == Form.DATE_WITHOUT_ZONE) {
             return NO_ZONE;
         }
@@ -155,12 +181,14 @@ record OwnTime(Form form, double value) {
     }
 
     /**
-     * How far into the tick it is: from 0 to under 1, or beyond by the slack. It may be any way before a batch that is not strict. NaN
+     * How far into the tick it is: from 0 to under 1, or beyond by what a clock may err. It may be any way before a batch that is not strict. NaN
      * if no reading of it fits.
      */
-    double shareOfTick(BatchTime batch) {
+    public double shareOfTick(BatchTime batch) {
         double start = batch.start();
-        double seconds = secondsIn(start - batch.maxAge() - SLACK_SECONDS, start + batch.length() + SLACK_SECONDS);
+        double seconds = secondsIn(
+                start - batch.maxAge() - SLACK_SECONDS,
+                start + batch.length() + (double) batch.mostAheadMillis() / 1e3);
         if (Double.isNaN(seconds) && form == Form.NUMBER && Math.abs(Math.floor(value) - (double) batch.tick()) <= 1) {
             return value - (double) batch.tick();
         }
@@ -171,8 +199,7 @@ record OwnTime(Form form, double value) {
     }
 
     /** The same for a whole batch's time, which may be when it was sent: it must only not be too early for that. */
-    @Nullable
-    String faultOnBatch(BatchTime batch) {
+    public @Nullable String faultOnBatch(BatchTime batch) {
         double earliest =
                 batch.start() - Math.max(Schedule.MAX_TICKS_AHEAD * batch.length(), batch.maxAge()) - SLACK_SECONDS;
         if (!isDate(earliest)) {

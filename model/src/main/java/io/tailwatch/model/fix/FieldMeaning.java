@@ -1,14 +1,13 @@
-package io.tailwatch.gateway.http.positions;
+package io.tailwatch.model.fix;
 
 import com.fasterxml.jackson.core.io.SerializedString;
-import io.tailwatch.model.FixQuality;
-import io.tailwatch.roads.PositionFields.Field;
+import io.tailwatch.model.fix.PositionFields.Field;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a name in a position stands for. Nothing, if it is ignored. */
-record FieldMeaning(
+public record FieldMeaning(
         String name,
         SerializedString quoted,
         @Nullable Field field,
@@ -21,7 +20,7 @@ record FieldMeaning(
     /** Shared, since the patterns that a batch's names must pass cost as much as dozens of positions. */
     private static final Map<String, FieldMeaning> KEPT = new ConcurrentHashMap<>();
 
-    static FieldMeaning of(String name) {
+    public static FieldMeaning of(String name) {
         FieldMeaning known = KEPT.get(name);
         if (known != null) {
             return known;

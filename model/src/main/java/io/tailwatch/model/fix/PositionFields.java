@@ -1,13 +1,15 @@
-package io.tailwatch.roads;
+package io.tailwatch.model.fix;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.Ids;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.WholeNumbers;
 import io.tailwatch.model.wire.LargeIds;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -19,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one position after another from the text of its fields, so that a row of a file and an object in a request mean
- * the same. Where one value comes in two forms, they must agree. A form that cannot be read does not count beside one
+ * Reads one position after another from the text of its fields, so that a row of a file, an object in a request and a record
+ * in Kafka mean the same. Where one value comes in two forms, they must agree. A form that cannot be read does not count beside one
  * that can.
  */
 public final class PositionFields {
@@ -51,9 +53,10 @@ public final class PositionFields {
             if (field != null) {
                 return field;
             }
-            return BEARING_NAMES.matcher(name).matches()
+            String words = name.length() > MAX_CHARS ? "" : Words.joined(name);
+            return BEARING_NAMES.matcher(words).matches()
                     ? BEARING
-                    : SPEED_NAMES.matcher(name).matches() ? SPEED : null;
+                    : SPEED_NAMES.matcher(words).matches() ? SPEED : null;
         }
     }
 
@@ -62,21 +65,14 @@ public final class PositionFields {
     private static final Map<String, Field> BY_WORD =
             Stream.of(Field.values()).collect(Collectors.toMap(Field::word, field -> field));
     private static final Pattern BEARING_NAMES = Pattern.compile(
-            "(?i)((gps|true)[_ ]?)?(bearing|heading|hdg|course|cog|course[_ ]?over[_ ]?ground|azimuth)([_ ]?deg(rees)?)?");
-    private static final Pattern SPEED_NAMES = Pattern.compile("(?i)speed|velocity|vel|sog");
+            "(gps|gnss|true)?(bearing|heading|hdg|course|cog|courseoverground|azimuth)((in)?deg(rees)?)?");
+    private static final Pattern SPEED_NAMES = Pattern.compile("speed|velocity|vel|sog");
 
     /** A compass and a course over the ground differ by a little. */
     private static final double SAME_BEARING_DEGREES = 30;
 
     private static final int MOST_BEARINGS = 8;
 
-    /** As far as coordinates may be from the road that they are snapped to. */
-    private static final double SAME_PLACE_METRES = 50;
-
-    /** Such as "west" or "N/A". Anything else that is no number, such as a decimal in base64, hides a bearing. */
-    private static final Pattern WORDS = Pattern.compile("[\\p{L} /?-]+");
-
-    private final RoadGraph graph;
     private final Names.Hasher hasher = new Names.Hasher();
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
@@ -94,18 +90,15 @@ public final class PositionFields {
     /** The text of {@code vehicle_name}, until it has been compared with the other forms. */
     private @Nullable String nameBeside;
 
-    private final DoubleArrayList bearings = new DoubleArrayList();
-
-    public PositionFields(RoadGraph graph) {
-        this.graph = graph;
-    }
+    private final double[] bearings = new double[MOST_BEARINGS];
+    private int bearingCount;
 
     public void clear() {
         if (!faults.isEmpty()) {
             faults.clear();
         }
         given.clear();
-        bearings.clear();
+        bearingCount = 0;
         vehicleAsGiven = "";
         name = null;
         nameBeside = null;
@@ -118,17 +111,21 @@ public final class PositionFields {
             return;
         }
         given.add(Field.VEHICLE);
-        try {
+        name = Names.nameOf(id);
+        String fault = name == null ? null : Ids.fault(id);
+        if (fault == null) {
             vehicle = hasher.number(id);
-            name = Names.nameOf(id);
-        } catch (BadInputException noName) {
-            vehicleAsGiven = id;
-            faults.put(Field.VEHICLE, "vehicle: " + noName.getMessage());
+        } else {
+            faults.put(Field.VEHICLE, "vehicle: " + fault);
         }
     }
 
-    /** An empty text is a field that is absent. */
-    public void set(Field field, String text) {
+    /**
+     * An empty text is a field that is absent.
+     *
+     * @param label what the sender calls the field
+     */
+    public void set(Field field, String label, String text) {
         if (text.isBlank()) {
             return;
         }
@@ -144,7 +141,7 @@ public final class PositionFields {
             faults.put(
                     field,
                     "%s must be %s, not %s%s"
-                            .formatted(field.word(), field.expected, BadInputException.quote(text), hint(field, text)));
+                            .formatted(label, field.expected, BadInputException.quote(text), hint(field, text)));
         }
     }
 
@@ -153,24 +150,36 @@ public final class PositionFields {
     }
 
     /** The same as by its text, for a whole number that has been parsed already. */
-    public void set(Field field, long number) {
+    public void set(Field field, String label, long number) {
         if (field == Field.VEHICLE && number >= 0) {
             vehicle = number;
         } else if (field == Field.EDGE && number >= 0) {
             edgeId = number;
         } else if (!takes(field, (double) number)) {
-            set(field, Long.toString(number));
+            set(field, label, Long.toString(number));
         }
         given.add(field);
     }
 
     /** The same, for the characters of a JSON number. */
-    public void set(Field field, char[] number, int from, int length) {
+    public void set(Field field, String label, char[] number, int from, int length) {
         boolean isMeasure = field.compareTo(Field.LAT) >= 0 && length <= MAX_CHARS;
         if (isMeasure && takes(field, NumberInput.parseDouble(number, from, length, true))) {
             given.add(field);
         } else {
-            set(field, new String(number, from, length));
+            set(field, label, new String(number, from, length));
+        }
+    }
+
+    /** The same, for a number that a converter has parsed. */
+    public void set(Field field, String label, double number) {
+        if (Double.isFinite(number) && takes(field, number)) {
+            given.add(field);
+        } else {
+            set(
+                    field,
+                    label,
+                    Double.isFinite(number) ? BigDecimal.valueOf(number).toPlainString() : Double.toString(number));
         }
     }
 
@@ -197,7 +206,7 @@ public final class PositionFields {
                 case OFFSET_M -> offsetDm = Metres.toDecimetres(text);
                 default -> {}
             }
-        } catch (NumberFormatException _) {
+        } catch (NumberFormatException noNumber) {
             return false;
         }
         return switch (field) {
@@ -205,25 +214,22 @@ public final class PositionFields {
             case VEHICLE_TEXT -> vehicleOfText >= 0;
             case EDGE -> edgeId >= 0;
             case VEHICLE_NAME, OFFSET_M -> true;
-            case LAT, LON, SPEED -> takes(field, Decimals.parse(text));
-            case BEARING -> readBearing(text);
+            case LAT, LON -> takes(field, Decimals.parse(text));
+            case BEARING, SPEED -> {
+                double value = Decimals.parse(text);
+                yield Double.isNaN(value) ? Words.hideNoNumber(text) : takes(field, value);
+            }
         };
-    }
-
-    private boolean readBearing(String text) {
-        double degrees = Decimals.parse(text);
-        addBearing(degrees);
-        return !Double.isNaN(degrees) || WORDS.matcher(text).matches();
     }
 
     /** For a bearing that they do not know, some devices give -1. */
     private void addBearing(double degrees) {
-        if (degrees >= -180
-                && degrees <= 360
-                && degrees != -1
-                && !bearings.contains(degrees)
-                && bearings.size() < MOST_BEARINGS) {
-            bearings.add(degrees);
+        boolean isNew = degrees >= -180 && degrees <= 360 && degrees != -1 && bearingCount < MOST_BEARINGS;
+        for (int i = 0; i < bearingCount; i++) {
+            isNew &= bearings[i] != degrees;
+        }
+        if (isNew) {
+            bearings[bearingCount++] = degrees;
         }
     }
 
@@ -238,7 +244,7 @@ public final class PositionFields {
         }
         String first = fault(byEdge ? Field.EDGE : Field.LAT);
         first = first != null ? first : fault(byEdge ? Field.OFFSET_M : Field.LON);
-        return first != null ? first : byEdge ? placesApart() : bearingFault();
+        return first != null || byEdge ? first : bearingFault();
     }
 
     private @Nullable String vehicleFault() {
@@ -249,7 +255,7 @@ public final class PositionFields {
         if (faults.containsKey(Field.VEHICLE_NAME)) {
             return faults.get(Field.VEHICLE_NAME);
         }
-        if (!isRead(Field.VEHICLE_TEXT)) {
+        if (!isRead(Field.VEHICLE_TEXT) || (name != null && !isRead(Field.VEHICLE))) {
             return fault(Field.VEHICLE);
         }
         return vehicleAgreesWith(vehicleOfText)
@@ -258,28 +264,32 @@ public final class PositionFields {
                         .formatted(BadInputException.quote(shownVehicle()), vehicleOfText);
     }
 
-    /** Beside a number that no name can have it is the sender's own label, which is ignored like any unknown field. */
+    /** Beside a name, or a number that no name can have, it is the sender's own label, which is ignored like any unknown field. */
     private void takeNameBeside(String text) {
         boolean hasNumber = isRead(Field.VEHICLE) || isRead(Field.VEHICLE_TEXT);
-        if (text.equals(name) || (hasNumber && !Names.mayHaveName(vehicle()))) {
+        if (name != null || (hasNumber && !Names.mayHaveName(vehicle()))) {
             return;
         }
-        try {
-            long number = hasher.number(text);
-            if (name == null && vehicleAgreesWith(number) && (!isRead(Field.VEHICLE_TEXT) || vehicleOfText == number)) {
-                vehicle = number;
-                name = Names.nameOf(text);
-                given.add(Field.VEHICLE);
-                faults.remove(Field.VEHICLE);
-                vehicleAsGiven = "";
-            } else {
-                faults.put(
-                        Field.VEHICLE_NAME,
-                        "vehicle_name " + BadInputException.quote(text)
-                                + " is another id than its vehicle; give only one of them");
+        String fault = Ids.fault(text);
+        if (fault != null) {
+            boolean isAbsent = hasNumber && Ids.isPlaceholder(text) && hasher.number(text) != vehicle();
+            if (!isAbsent) {
+                faults.put(Field.VEHICLE_NAME, "vehicle_name: " + fault);
             }
-        } catch (BadInputException noName) {
-            faults.put(Field.VEHICLE_NAME, "vehicle_name: " + noName.getMessage());
+            return;
+        }
+        long number = hasher.number(text);
+        if (vehicleAgreesWith(number) && (!isRead(Field.VEHICLE_TEXT) || vehicleOfText == number)) {
+            vehicle = number;
+            name = Names.nameOf(text);
+            given.add(Field.VEHICLE);
+            faults.remove(Field.VEHICLE);
+            vehicleAsGiven = "";
+        } else {
+            faults.put(
+                    Field.VEHICLE_NAME,
+                    "vehicle_name " + BadInputException.quote(text)
+                            + " is another id than its vehicle; give only one of them");
         }
     }
 
@@ -294,40 +304,18 @@ public final class PositionFields {
         return vehicleAsGiven.isEmpty() ? Names.shown(vehicle, name) : vehicleAsGiven;
     }
 
-    /** Coordinates of 0 and 0 are what a sender without any writes. An edge that is unknown is refused later. */
-    private @Nullable String placesApart() {
-        if (!isRead(Field.LAT) || !isRead(Field.LON) || (lat == 0 && lon == 0)) {
-            return null;
-        }
-        long point = edgeId == (int) edgeId && offsetDm == (int) offsetDm
-                ? graph.point((int) edgeId, (int) offsetDm)
-                : Point.NONE;
-        if (point == Point.NONE) {
-            return null;
-        }
-        double apart = Earth.metres(lat, lon, graph.pointLat(point), graph.pointLon(point));
-        return apart <= SAME_PLACE_METRES + mostBend(Point.edge(point))
-                ? null
-                : "edge %d and offset_m %s are %d m from lat and lon; give one of the two forms"
-                        .formatted(edgeId, Metres.format(offsetDm), Math.round(apart));
-    }
-
-    /** By Stewart's theorem, how far a curved road can be at this offset from the same share of the line between its ends. */
-    private double mostBend(int edge) {
-        double length = graph.lengthDm(edge) / 10.0;
-        double straight = graph.straightMetres(edge);
-        double share = offsetDm / 10.0 / length;
-        return length <= straight ? 0 : Math.sqrt(share * (1 - share) * (length * length - straight * straight));
-    }
-
     /** At rest a compass and a course have nothing to do with each other. */
     private @Nullable String bearingFault() {
-        if (bearings.isEmpty()) {
+        if (bearingCount == 0) {
             return faults.get(Field.BEARING);
+        }
+        if (bearings[0] == 0 && Double.isNaN(speed) && faults.containsKey(Field.SPEED)) {
+            return faults.get(Field.SPEED) + ", since it tells whether a bearing of 0 is known";
         }
         return isAtRest() || bearingsAgree()
                 ? null
-                : "its bearing, heading or course disagree: " + bearings + "; give only the direction of travel";
+                : "its bearing, heading or course disagree: " + Arrays.toString(Arrays.copyOf(bearings, bearingCount))
+                        + "; give only the direction of travel";
     }
 
     /** Phones give -1 for a speed that they do not know. */
@@ -336,10 +324,10 @@ public final class PositionFields {
     }
 
     private boolean bearingsAgree() {
-        return bearings.size() < 2
-                || bearings.doubleStream()
-                        .allMatch(other -> Math.abs(Math.IEEEremainder(other - bearings.getDouble(0), 360))
-                                <= SAME_BEARING_DEGREES);
+        return bearingCount < 2
+                || Arrays.stream(bearings, 1, bearingCount)
+                        .allMatch(other ->
+                                Math.abs(Math.IEEEremainder(other - bearings[0], 360)) <= SAME_BEARING_DEGREES);
     }
 
     private boolean isRead(Field field) {
@@ -380,10 +368,24 @@ public final class PositionFields {
         return offsetDm;
     }
 
-    public Fix fix() {
-        double bearing = bearings.isEmpty() || !bearingsAgree() ? Double.NaN : bearings.getDouble(0);
+    /** Beside an edge, coordinates of 0 and 0 are what a sender without any writes. */
+    public boolean hasCoordinates() {
+        return isRead(Field.LAT) && isRead(Field.LON) && !(isOnEdge() && lat == 0 && lon == 0);
+    }
+
+    public double lat() {
+        return lat;
+    }
+
+    public double lon() {
+        return lon;
+    }
+
+    /** The direction of travel from 0 to 360, or NaN. */
+    public double bearing() {
+        double bearing = bearingCount == 0 || !bearingsAgree() ? Double.NaN : bearings[0];
         // Devices that do not know it give 0, as they all must when at rest.
         boolean known = !(bearing == 0 && isAtRest());
-        return new Fix(lat, lon, known ? bearing + (bearing < 0 ? 360 : 0) : Double.NaN);
+        return known ? bearing + (bearing < 0 ? 360 : 0) : Double.NaN;
     }
 }

@@ -1,0 +1,5 @@
+/** Compares the ids that a user gave with those of the positions. */
+@NullMarked
+package io.tailwatch.tools.names;
+
+import org.jspecify.annotations.NullMarked;
