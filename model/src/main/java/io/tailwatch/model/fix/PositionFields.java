@@ -126,11 +126,11 @@ public final class PositionFields {
      * @param label what the sender calls the field
      */
     public void set(Field field, String label, String text) {
-        if (text.isBlank()) {
+        if (field == Field.VEHICLE_NAME && !text.isEmpty()) {
+            nameBeside = text;
             return;
         }
-        if (field == Field.VEHICLE_NAME) {
-            nameBeside = text;
+        if (text.isBlank()) {
             return;
         }
         given.add(field);
@@ -272,8 +272,9 @@ public final class PositionFields {
         }
         String fault = Ids.fault(text);
         if (fault != null) {
-            boolean isAbsent = hasNumber && Ids.isPlaceholder(text) && hasher.number(text) != vehicle();
-            if (!isAbsent) {
+            // Such a text is no name at all, unless the number is its own.
+            boolean saysNothing = Ids.isPlaceholder(text) || (text.isBlank() && text.length() <= Names.MAX_CHARS);
+            if (!(saysNothing && hasNumber && hasher.number(text) != vehicle())) {
                 faults.put(Field.VEHICLE_NAME, "vehicle_name: " + fault);
             }
             return;
