@@ -38,7 +38,8 @@ public record ClientOptions(
         }
         for (URI url : servers) {
             if (Hosts.of(url).isEmpty() || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-                throw new BadInputException("'" + url + "' is not a server's URL, such as http://127.0.0.1:7400" + Hosts.bracketsHint(url.toString()));
+                throw new BadInputException("'" + url + "' is not a server's URL, such as http://127.0.0.1:7400"
+                        + Hosts.bracketsHint(url.toString()));
             }
             if (!url.getRawPath().matches("/*(v1/?)?")) {
                 throw new BadInputException("'" + url + "' has a path, but the API must be at the root of its host");

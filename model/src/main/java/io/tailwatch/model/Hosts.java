@@ -52,7 +52,8 @@ public final class Hosts {
      * decimal digits, so such an address needs the brackets.
      */
     public static Optional<Address> parseListed(String text) {
-        boolean isBare = isBareIpv6(text) && !(MAY_END_IN_A_PORT.matcher(text).matches() && isBareIpv6(beforePort(text)));
+        boolean isBare =
+                isBareIpv6(text) && !(MAY_END_IN_A_PORT.matcher(text).matches() && isBareIpv6(beforePort(text)));
         return isBare ? Optional.of(new Address(text, -1)) : parse(text);
     }
 

@@ -55,7 +55,8 @@ class HostsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2001:db8::a", "::1", "fd00::12", "fd00::7400", "2001:db8:0:0:0:0:1:7400", "::ffff:10.0.0.1"})
+    @ValueSource(
+            strings = {"2001:db8::a", "::1", "fd00::12", "fd00::7400", "2001:db8:0:0:0:0:1:7400", "::ffff:10.0.0.1"})
     void aListMayHaveAnIpv6AddressWithoutBrackets(String host) {
         assertThat(Hosts.parseListed(host)).contains(new Hosts.Address(host, -1));
         assertThat(Hosts.bracketsHint("https://" + host + ":7400/v1")).contains("brackets");

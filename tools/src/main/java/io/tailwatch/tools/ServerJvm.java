@@ -1,8 +1,8 @@
 package io.tailwatch.tools;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.VMOption;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,7 +93,8 @@ public final class ServerJvm {
 
     /** What the JVMs that this one starts may take together. It is less if the user has allowed this one less. */
     public static double heapsShareOfMemory() {
-        VMOption allowed = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAMPercentage");
+        VMOption allowed = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxRAMPercentage");
         return allowed.getOrigin() == VMOption.Origin.DEFAULT
                 ? HEAPS_SHARE_OF_MEMORY
                 : Math.min(HEAPS_SHARE_OF_MEMORY, Double.parseDouble(allowed.getValue()) / 100);

@@ -1,6 +1,5 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
@@ -14,6 +13,7 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.archive.TickRanges.Run;
+import io.tailwatch.tools.names.AbsentIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -208,11 +208,12 @@ public final class Incident {
                         part.evidence()
                                 .read(
                                         stretches.get(i),
-                                        Selection.of(vehicle -> paths.hasTrackOf(vehicle) || query.exclude().contains(vehicle)),
+                                        Selection.of(vehicle -> paths.hasTrackOf(vehicle)
+                                                || query.exclude().contains(vehicle)),
                                         (tick, all) -> {
-absent.see(tick);
-wanted.add(new Excerpt(paths.wantedOf(tick), all));
-});
+                                            absent.see(tick);
+                                            wanted.add(new Excerpt(paths.wantedOf(tick), all));
+                                        });
                         return wanted;
                     })
                     .forEach(ticks -> ticks.forEach(tick -> {
@@ -232,7 +233,8 @@ wanted.add(new Excerpt(paths.wantedOf(tick), all));
                 paths.toGeoJson(parts.getLast().origin(), stood),
                 paths.sightings(),
                 Hole.among(needed.first(), counts, around.before(), around.after()),
-                Arrays.stream(counts).min().orElseThrow(), absent);
+                Arrays.stream(counts).min().orElseThrow(),
+                absent);
     }
 
     /** Those that were listed, and those of the last tick. */
@@ -242,6 +244,8 @@ wanted.add(new Excerpt(paths.wantedOf(tick), all));
                 absent.offer(result.vehicles()[i], result.names().vehicle(i));
             }
         }
-        parts.getLast().evidence().read(new Run(untilTick(), untilTick()), Selection.ALL, (tick, _) -> absent.offer(tick));
+        parts.getLast()
+                .evidence()
+                .read(new Run(untilTick(), untilTick()), Selection.ALL, (tick, _) -> absent.offer(tick));
     }
 }

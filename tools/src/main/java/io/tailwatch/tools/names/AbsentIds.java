@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class AbsentIds {
     private static final int MOST_NAMED = 20;
 
-    private record Wanted(boolean isRider, long number, @Nullable String name) {}
+    private record Wanted(
+            boolean isRider, long number, @Nullable String name) {}
 
     private final Long2ObjectMap<Wanted> absent = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet offered = new LongOpenHashSet();

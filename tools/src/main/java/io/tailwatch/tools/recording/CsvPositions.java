@@ -1,7 +1,5 @@
 package io.tailwatch.tools.recording;
 
-import java.util.Collections;
-import java.util.Collection;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.PositionBatch;
@@ -19,6 +17,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;

@@ -2,15 +2,15 @@ package io.tailwatch.tools.recording;
 
 import static io.tailwatch.model.BadInputException.quote;
 
-import java.util.Set;
-import java.util.ArrayList;
-import java.io.IOException;
-import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.tools.names.AbsentIds;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -60,8 +60,9 @@ final class NamesCheck {
         positions.names().stream()
                 .filter(name -> !excluded.isEmpty() && isReadAsOneOf(name, excluded))
                 .findFirst()
-                .ifPresent(name -> warnings.add("in exclude, %s would mean another vehicle, which is left out. To leave out the one of that name, write its number, %d."
-                        .formatted(quote(name), Names.number(name))));
+                .ifPresent(name -> warnings.add(
+                        "in exclude, %s would mean another vehicle, which is left out. To leave out the one of that name, write its number, %d."
+                                .formatted(quote(name), Names.number(name))));
         return warnings;
     }
 

@@ -1,12 +1,12 @@
 package io.tailwatch.tools.recording;
 
-import java.util.List;
-import java.util.Collection;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -16,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,13 +159,17 @@ class NamedRecordingTest {
             ann / NA 7            / "NA 7" would mean another / write its number
             ann / 5\u00a0cab-9\u00a0 /                     /
             """)
-    void anIdThatMatchesNoVehicleIsQuestioned(String rider, String exclude, String cause, String hint) throws IOException {
+    void anIdThatMatchesNoVehicleIsQuestioned(String rider, String exclude, String cause, String hint)
+            throws IOException {
         String rows = Stream.of("ann", "5", "7", "NA 7", "12.0", "NA 123", "M\u00dc-TX-12", "cab-9")
                 .collect(Collectors.joining(";8;9;1\n", "vehicle_name;tick;edge;offset_m\n", ";8;9;1\n"));
         try (Positions positions = Positions.open(Files.writeString(folder.resolve("p.csv"), rows), ROAD)) {
-            List<String> warnings = NamesCheck.warnings(queriesOf("1;%s;1;8;8;%s".formatted(rider, exclude)), positions);
+            List<String> warnings =
+                    NamesCheck.warnings(queriesOf("1;%s;1;8;8;%s".formatted(rider, exclude)), positions);
 
-            assertThat(warnings).hasSize(cause == null ? 0 : 1).allSatisfy(line -> assertThat(line).contains(cause, hint));
+            assertThat(warnings)
+                    .hasSize(cause == null ? 0 : 1)
+                    .allSatisfy(line -> assertThat(line).contains(cause, hint));
         }
     }
 }
