@@ -14,8 +14,9 @@ final class Addresses {
 
     static Member member(int id, String address) {
         Hosts.Address parsed = Hosts.parseListed(address.strip())
-                .orElseThrow(() -> new BadInputException(
-                        "'" + address + "' is not a host, or a host and port such as bravo:7400" + Hosts.bracketsHint(address.strip())));
+                .orElseThrow(() ->
+                        new BadInputException("'" + address + "' is not a host, or a host and port such as bravo:7400"
+                                + Hosts.bracketsHint(address.strip())));
         int port = parsed.port() < 0 ? ClusterSettings.DEFAULT_PORT : parsed.port();
         ClusterSettings.requireRange("the port of " + address, port, 1, 65_536 - PORTS_PER_SERVER);
         return new Member(id, parsed.host(), port, port + 1);

@@ -2,7 +2,6 @@ package io.tailwatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tailwatch.tools.ServerJvm;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.model.BadInputException;
@@ -10,6 +9,7 @@ import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ServerJvm;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.AskedTicks;
 import io.tailwatch.tools.archive.Incident;

@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.tools.names.AbsentIds;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
@@ -8,6 +7,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.tools.archive.Incident;
+import io.tailwatch.tools.names.AbsentIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -26,7 +26,9 @@ final class IncidentReport {
             Incident.Findings findings,
             Function<List<Sighting>, String> table) {
         return exclusions(incident.query(), findings.absent())
-+ findings.absent().warnings().stream().map(line -> "Warning: " + line + "\n").collect(Collectors.joining())
+                + findings.absent().warnings().stream()
+                        .map(line -> "Warning: " + line + "\n")
+                        .collect(Collectors.joining())
                 + summary(results, findings.sightings(), table)
                 + "The thinnest tick that these results depend on had %d positions.%n".formatted(findings.fewest())
                 + warning(findings.holes())
@@ -37,7 +39,8 @@ final class IncidentReport {
     }
 
     private static String exclusions(Query query, AbsentIds absent) {
-        List<Long> leftOut = query.exclude().stream().filter(number -> !absent.has(number)).toList();
+        List<Long> leftOut =
+                query.exclude().stream().filter(number -> !absent.has(number)).toList();
         return leftOut.isEmpty()
                 ? ""
                 : leftOut.stream()

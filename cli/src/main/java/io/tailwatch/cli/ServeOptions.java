@@ -56,8 +56,8 @@ final class ServeOptions {
     void during(Archiver archiver, Archive archive) throws IOException, InterruptedException {
         Hosts.Address at = Hosts.parse(address)
                 .filter(parsed -> parsed.port() >= 0 && parsed.port() <= 65_535)
-                .orElseThrow(() -> new BadInputException(
-                        "--serve must be a host and port such as 127.0.0.1:7500, not '" + address + "'" + Hosts.bracketsHint(address)));
+                .orElseThrow(() -> new BadInputException("--serve must be a host and port such as 127.0.0.1:7500, not '"
+                        + address + "'" + Hosts.bracketsHint(address)));
         if ((cert == null) != (key == null)) {
             throw new BadInputException("give both --cert and --key, or neither");
         }

@@ -83,7 +83,9 @@ class ServedArchiveTest {
             JsonNode rider = caseOf("rider=" + encoded(RIDER) + "&exclude=own-car" + times);
             assertThat(rider.findValuesAsText("vehicle_name")).containsExactly(RIDER, "follower");
             assertThat(rider.get("report").asText()).contains("Left out of the results: own-car.");
-            assertThat(caseOf("rider=" + encoded(RIDER) + "&exclude=own-cat" + times).get("report").asText())
+            assertThat(caseOf("rider=" + encoded(RIDER) + "&exclude=own-cat" + times)
+                            .get("report")
+                            .asText())
                     .contains("\"own-cat\" has no position", "\"own-car\" nearly matches")
                     .doesNotContain("Left out");
             Run.succeeding(

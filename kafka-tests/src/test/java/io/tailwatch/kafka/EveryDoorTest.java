@@ -68,9 +68,11 @@ final class EveryDoorTest {
     @BeforeAll
     static void start() throws Exception {
         Path roads = Files.createDirectory(folder.resolve("graph"));
-        Files.writeString(roads.resolve("nodes.csv"), "id,lat,lon\n1,0,10\n2,0,10.018\n3,0.000108,10.018\n4,0.000108,10\n");
         Files.writeString(
-                roads.resolve("edges.csv"), "id,from,to,length_m,oneway\n1,1,2,2002,1\n2,2,3,12,0\n3,3,4,2002,1\n4,4,1,12,0\n");
+                roads.resolve("nodes.csv"), "id,lat,lon\n1,0,10\n2,0,10.018\n3,0.000108,10.018\n4,0.000108,10\n");
+        Files.writeString(
+                roads.resolve("edges.csv"),
+                "id,from,to,length_m,oneway\n1,1,2,2002,1\n2,2,3,12,0\n3,3,4,2002,1\n4,4,1,12,0\n");
         graph = RoadIndexes.openGraph(roads);
         var settings = new ClusterSettings(1, null, "manual", 1, 3, null, null, null, null);
         cluster = LocalCluster.start(roads, folder.resolve("cluster"), settings, 1);
@@ -235,10 +237,15 @@ final class EveryDoorTest {
                         "tailwatch.field.device",
                         "vehicle"));
         // As Python writes it.
-        byte[] value = fix.deepCopy().put("time", TICK).toString().replace("\"NaN\"", "NaN").getBytes(UTF_8);
+        byte[] value = fix.deepCopy()
+                .put("time", TICK)
+                .toString()
+                .replace("\"NaN\"", "NaN")
+                .getBytes(UTF_8);
         try {
             var record = new SinkRecord("positions", 0, null, null, null, value, 0);
-            return send(id, new PositionReader(settings).read(record, Schedule.WALL).coordinates());
+            return send(
+                    id, new PositionReader(settings).read(record, Schedule.WALL).coordinates());
         } catch (BadInputException _) {
             return "invalid";
         }
@@ -270,7 +277,8 @@ final class EveryDoorTest {
         ObjectNode row = fix.deepCopy().put("tick", TICK);
         String text = line(row.propertyStream().map(Map.Entry::getKey))
                 + line(row.valueStream().map(JsonNode::asText));
-        try (Positions file = Positions.open(Files.writeString(folder.resolve("p.csv"), text), graph, Snapping.NEAREST)) {
+        try (Positions file =
+                Positions.open(Files.writeString(folder.resolve("p.csv"), text), graph, Snapping.NEAREST)) {
             PositionBatch batch = file.read(TICK);
             assertThat(batch.vehicles()).containsExactly(Names.number(id));
             return verdict(id, client.send(batch).join().outcome(0));
@@ -295,7 +303,14 @@ final class EveryDoorTest {
 
     private static boolean startsExcluding(String id) throws InterruptedException {
         Object start = Map.of(
-                "query", "without " + Names.number(id), "rider", "ann", "exclude", List.of(id), "as_of", "2020-01-01T00:00:00Z");
+                "query",
+                "without " + Names.number(id),
+                "rider",
+                "ann",
+                "exclude",
+                List.of(id),
+                "as_of",
+                "2020-01-01T00:00:00Z");
         JsonNode reply = client.request("POST", "/v1/changes", List.of(start));
         assertThat(reply.findValue("outcome").asText()).isIn("applied", "invalid");
         return reply.findValue("outcome").asText().equals("applied");

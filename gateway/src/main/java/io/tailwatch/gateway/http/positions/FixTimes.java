@@ -3,12 +3,9 @@ package io.tailwatch.gateway.http.positions;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
-<<<<<<< HEAD
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.fix.BatchTime;
 import io.tailwatch.model.fix.OwnTime;
-=======
-import io.tailwatch.model.VehicleNames;
->>>>>>> main
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
