@@ -97,6 +97,7 @@ final class RecordField {
     }
 
     /** Adds the record's value, and each object on the way to this field, unless the list has it. */
+    @SuppressWarnings("ReferenceEquality")
     void addParents(Source source, List<Object> parents) {
         for (int steps = 0; steps < path.length; steps++) {
             Object parent = after(steps, source);
