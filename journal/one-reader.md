@@ -39,3 +39,11 @@ The list goes by exact spelling. Ignoring case would refuse riders called Nan or
 ## Words in place of numbers
 
 HTTP took any letters for "unknown", and so took `AIxA`, which is a decimal in base64. The sink took capitals only up to three, and so refused `HIGH`. Now any letters are a word, unless they are four or eight in a mixture of cases that no word has.
+
+## What was checked
+
+Both CSV files were written again in 120 ways, as people and spreadsheets save them. 54 gave the same results. The rest were refused with a cause, or had another id or value in them. Seven of those were replayed, and each named its bad row or its unmatched id. Two spellings of an umlaut stay two names, since the stored numbers depend on the bytes.
+
+A cluster of 0.7.0 saved queries and positions under `null`, ` x` and two more such names. After an upgrade in place they were served, backed up and ended.
+
+The reader's speed was not measured again.
