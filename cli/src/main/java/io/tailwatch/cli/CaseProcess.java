@@ -9,6 +9,7 @@ import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ServerJvm;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.AskedTicks;
 import io.tailwatch.tools.archive.Incident;
@@ -45,7 +46,7 @@ final class CaseProcess implements CaseSource {
     private static final List<String> JVM_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-XX:MaxRAMPercentage=50",
+            "-XX:MaxRAMPercentage=" + 100 * ServerJvm.heapsShareOfMemory(),
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable");
