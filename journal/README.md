@@ -108,6 +108,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | From 100 fixes a request it costs 1.3 to 1.8 times, and at 10 over twice. Names in results stand in the way, and at 10 the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
+| [one-reader-of-fixes](one-reader-of-fixes.md) | How do HTTP, files and Kafka come to the same verdicts? | One reader judges a fix and one an id, at the doors and not in the stored types | Yes |
+| [one-clock-of-expiry](one-clock-of-expiry.md) | When do positions, generations and layouts expire? | By the count of fixed ticks, in which an outage is one | Yes |
 
 ## Queries and results
 
@@ -224,6 +226,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
 | [simulation](simulation.md) | How are rare races found? | A whole cluster runs in one thread from one seed | Yes |
+| [fuzzing-the-engine](fuzzing-the-engine.md) | How do the engine's mechanisms meet in a quick test? | The test compiles them with small thresholds, and compares with brute force | Yes |
 | [fault-testing](fault-testing.md) | How are the promises checked on real processes? | Record what clients see, and check it afterwards | Yes |
 | [promises-and-the-brief](promises-and-the-brief.md) | Where does the manual promise less than the brief, or disagree with itself? | Each of 38 places is fixed, corrected, or shown to be a limit | In part. Force and `carry.late.ms` are gone: see [no-force](no-force.md) and [kafka-without-state](kafka-without-state.md). |
 | [loosened-tests](loosened-tests.md) | Is each changed test as strict as before? | Yes, or it was wrong, but for one that the system fails | Yes |

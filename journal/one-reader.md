@@ -1,49 +1,46 @@
-# One reader for a fix, and one judge of an id
+# A standby and the archive read another cluster through one reader
 
-**The problem.** HTTP and CSV shared `PositionFields`, the gateway alone read times, and the Kafka sink had a reader of its own. Of six fixes sent both ways, five got different verdicts. Each earlier fix had mended one door, for the input that was shown.
+**Problem.** Both describe a cluster, stream its shards and fetch its queries. They shared only the decoding of a shard's stream. Each had its own connections, its own way from one server to the next, and its own checks of whose reply it was, so a fault found in one had to be sought in the other.
 
-## Where a fix is judged
+**Design.** The package `client.log` has all that they do alike.
 
-| Option | Verdict |
+| Class | Job |
 | --- | --- |
-| The sink sends every field on, and the server judges | Rejected. Edges go in the binary form, which has no fields and takes a tenth of JSON's CPU. The client's `Fix` would need open fields. |
-| Copy the gateway's checks into the sink | Rejected. That is how the two came apart. |
-| Move the reader to `model.fix`, which the plugin already has | Chosen. Only the comparison of an edge with coordinates needs the graph, and stays in `roads`. |
+| `Exchange` | One request at one server. It tells a refusal, a failed handshake and silence apart. |
+| `Race` | One round over the servers. `ServersFailed` has its failures, the most telling first. |
+| `ClusterReader` | The description, the claim and other resources, from the right cluster, at the server that answered last |
+| `ShardReader` | A shard's stream, from the right tenure, resumed at the next server |
 
-Each door now only finds fields and hands over their values. `EveryDoorTest` runs one table through all four against a real server.
+Each caller keeps what must differ.
 
-These differences stay, since each is a format's own:
+| | Standby (`HttpCluster`) | Archive and `switch` (`LogReader`) |
+| --- | --- | --- |
+| Proves itself with | Its certificate's pass (`OtherClusterTrust`) | A token (`TokenAccess`) |
+| Calls a learnt address | Always, since it shows no secret there | Only if it is known to mean something here |
+| Asks another server | After 250 ms, since a handover may be waiting | When one fails. An order may take 10 s, and a lost tick's parts cost a replay. |
+| After a round has failed | Its loop tries again, which the simulation drives | One loop, `LogReader.persist`, for calls and streams |
+| Reads queries from | `/v1/log/queries` | `/v1/queries/history` |
 
-- A CSV cell loses its spaces and has no null, so `12 ` is 12, and `NA` is an empty cell.
-- In a file only `tick` gives a row's time. A recording has no `max_age_ms`, so judging other columns would refuse every export of phones' fixes.
-- Kafka takes a negative or a very long whole number as a name, and refuses one with a point.
+## What lost
 
-## Where an id is judged
-
-`Names.check` looked like the place, since every name passes it. But so do the names in logs, checkpoints, backups and archives, and the client's request to end a query. A stricter check there would lock out stored data. So `Ids.fault` is asked only for a position and for a query's start. A ride's end is never judged.
-
-The Java client asks nothing itself: an exception would cost a whole batch, where the server refuses one position.
-
-The named binary form hashes names without making strings. To keep that, a name is compared with the placeholders only if its length, first and last byte fit one.
-
-The list goes by exact spelling. Ignoring case would refuse riders called Nan or Nil.
-
-## A clock that is ahead
-
-| Option | Verdict |
+| Option | Against it |
 | --- | --- |
-| Take the fix as made on arrival | Rejected. A repeat would get another verdict, and a fix that was overtaken would look newer than the one that passed it. |
-| Allow all of `max_age_ms` after the tick | Rejected. One time that is an hour ahead would be newer than all of its vehicle's fixes for an hour. |
-| Allow `max_age_ms`, up to 10 s, and keep the time | Chosen. The 10 s are a judgement, and no phones were measured. |
+| The standby calls `LogReader` | Its pauses would hide a cluster's silence from the monitor, and pass in real time, outside the simulation |
+| Both use `HttpClient`, as the archive's calls did | It has no limit on a stream's silence, so both read shards through `HttpURLConnection` already |
+| The archive reads the standby's file of queries | That is the table as of a version. The archive needs each query's ticks, and the tick through which ended ones were forgotten. The two resources share the fetch, and nothing else is alike. |
 
-## Words in place of numbers
+These were judged by reading, and not built.
 
-HTTP took any letters for "unknown", and so took `AIxA`, which is a decimal in base64. The sink took capitals only up to three, and so refused `HIGH`. Now any letters are a word, unless they are four or eight in a mixture of cases that no word has.
+**A wrong guess.** We expected less code. The main sources grew by about 220 lines, since what was private to one class now has types that two modules share.
 
-## What was checked
+## What changed for users
 
-Both CSV files were written again in 120 ways, as people and spreadsheets save them. 54 gave the same results. The rest were refused with a cause, or had another id or value in them. Seven of those were replayed, and each named its bad row or its unmatched id. Two spellings of an umlaut stay two names, since the stored numbers depend on the bytes.
+`LogReader` gave up, and chose its message, by whichever server it had asked last. It now goes on while any server's failure may pass, and reports the most telling. Its time limits are on silence, and no longer on a whole reply.
 
-A cluster of 0.7.0 saved queries and positions under `null`, ` x` and two more such names. After an upgrade in place they were served, backed up and ended.
+## With release 0.6.0
 
-The reader's speed was not measured again.
+Two runs on shared cores of one machine, with TLS, three servers in each cluster, a window of 10, 2,000 vehicles and 40 queries. Release 0.6.0 was the owner, and this build its standby and its archive. One old server was stopped for 8 s, another was then killed, and the standby took over.
+Of 5,200 results, all were exact and on time in one run. In the other, 16 of one tick were `incomplete`, at the old owner, about when its server was killed.
+The archive missed no tick, and `incident` gave the same 75 and 79 results as a subscriber had got, across the switch.
+
+**Tests.** `RaceTest`, `LogReaderRetryTest`, `HttpClusterTest`, `LogApiTest`, `SwitchCommandTest` and those of the archive.

@@ -4,6 +4,13 @@ Positions, road maps, CSV files and `replay`. [The list of areas](../README.md) 
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [clock-ahead-saved-nothing](clock-ahead-saved-nothing.md) | A phone whose clock was 1.6 s ahead saved nothing | fixed |
+| [exclusion-matched-nobody](exclusion-matched-nobody.md) | An exclusion that matched no vehicle passed in silence | fixed |
+| [fix-passed-by-its-spelling](fix-passed-by-its-spelling.md) | A fix that was ten minutes old, or 2 km wide, was saved because of its spelling | fixed |
+| [label-refused-every-row](label-refused-every-row.md) | A label in `vehicle_name` refused every position whose id was a name | fixed |
+| [older-fix-beside-its-name](older-fix-beside-its-name.md) | A batch saved a vehicle's older fix, if one gave its name and another its number | fixed |
+| [placeholder-id-merged-phones](placeholder-id-merged-phones.md) | Phones that sent `"null"` for their id became one vehicle | fixed |
+| [unseen-mark-made-another-vehicle](unseen-mark-made-another-vehicle.md) | A no-break space made the rider a second vehicle, in its own list | fixed |
 | [bearings-and-datum](bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | fixed |
 | [carpool-lanes-left-out](carpool-lanes-left-out.md) | Carpool lanes were left out of an import | fixed |
 | [coordinates-waited-for-the-warm-up](coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | fixed |

@@ -5,6 +5,10 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [kafka-transaction-expired](kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | open |
+| [damaged-keys-merged-devices](damaged-keys-merged-devices.md) | Keys that a converter had damaged made one vehicle of several devices | fixed |
+| [kafka-hold-skipped-timely-positions](kafka-hold-skipped-timely-positions.md) | With a hold, a busy sink skipped timely positions | fixed |
+| [sink-ignored-heading-and-course](sink-ignored-heading-and-course.md) | The positions sink ignored `heading` and `course`, and chose the other carriageway | fixed |
+| [sink-judged-fixes-its-own-way](sink-judged-fixes-its-own-way.md) | The positions sink saved a fix that HTTP refuses as ten minutes old | fixed |
 | [kafka-end-loses-when-offsets-go-back](kafka-end-loses-when-offsets-go-back.md) | A topic that returns with lower offsets loses an end of its start's millisecond | fixed |
 | [kafka-end-loses-a-tie-across-partitions](kafka-end-loses-a-tie-across-partitions.md) | Offsets of different partitions decide between a ride's start and end | fixed |
 | [kafka-any-429-was-no-room](kafka-any-429-was-no-room.md) | A proxy's 429 made Kafka starts dead letters | fixed |
@@ -49,9 +53,9 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 | [kafka-start-without-brokers](kafka-start-without-brokers.md) | A Kafka task that started in a broker's outage failed for good | fixed |
 | [kafka-unreadable-bearing](kafka-unreadable-bearing.md) | The Kafka sink dropped a bearing that it could not read | fixed |
 | [kafka-unstoppable-task](kafka-unstoppable-task.md) | A Kafka task that waited could not be stopped | fixed |
+| [kafka-carried-timely-positions](kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | fixed |
 | [kafka-carried-every-second-position](kafka-carried-every-second-position.md) | `carry.late.ms` carried only every second position | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-carried-is-exact](kafka-carried-is-exact.md) | Results say `exact` of positions that `carry.late.ms` has moved | obsolete: [kafka-without-state](../../kafka-without-state.md) |
-| [kafka-carried-timely-positions](kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | fixed |
 | [kafka-deleted-state-topic](kafka-deleted-state-topic.md) | A deleted Kafka state topic stopped the whole fleet's positions | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-idle-task-had-no-marks](kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | obsolete: [kafka-without-state](../../kafka-without-state.md) |
 | [kafka-quiet-task-missed-a-deletion](kafka-quiet-task-missed-a-deletion.md) | A quiet Kafka task did not notice that the state topic was deleted | obsolete: [kafka-without-state](../../kafka-without-state.md) |

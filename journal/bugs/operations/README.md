@@ -4,6 +4,10 @@ Founding, adding and retiring servers, alerts and load balancers. [The list of a
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [bare-ipv6-host-refused](bare-ipv6-host-refused.md) | An IPv6 address without brackets was refused, with no remedy | fixed |
+| [launcher-overrode-java-variables](launcher-overrode-java-variables.md) | The launcher's flags overrode those in `JAVA_TOOL_OPTIONS` | fixed |
+| [long-close-delay-stopped-resharding](long-close-delay-stopped-resharding.md) | With a close delay of a minute or more, every resharding was abandoned | fixed |
+| [long-names-stopped-resharding](long-names-stopped-resharding.md) | A cluster whose vehicles had long names could not reshard | fixed |
 | [add-server-took-the-majority](add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | fixed |
 | [added-while-retiring](added-while-retiring.md) | `add-server` said "Added" of a server that was retiring | fixed |
 | [alert-silenced-by-one-server](alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | fixed |

@@ -10,6 +10,8 @@ Raft, elections, disks and shards' leases. [The list of areas](../README.md) exp
 | [disks-that-go-back-together](disks-that-go-back-together.md) | Disks that go back together pass for a power cut | limit |
 | [leases-lengthen-outages](leases-lengthen-outages.md) | Leases make two outages dearer | limit |
 | [majority-waits-after-a-power-cut](majority-waits-after-a-power-cut.md) | A healthy majority does not resume after a power cut | limit |
+| [direct-writer-on-large-blocks](direct-writer-on-large-blocks.md) | A replica that reopened on blocks over 4 KiB could not write, and was rebuilt though it was sound | fixed |
+| [outage-deleted-old-shards](outage-deleted-old-shards.md) | An outage soon after a resharding or a renewal deleted the old shards at once | fixed |
 | [crash-in-a-swap-left-no-leader](crash-in-a-swap-left-no-leader.md) | One crash while a replica moved left its shard without a leader | fixed |
 | [distant-voter-answered-too-late](distant-voter-answered-too-late.md) | A restarted replica never got its proof from a distant voter | fixed |
 | [elected-leaver-blocks-elections](elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | fixed |

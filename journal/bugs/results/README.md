@@ -4,10 +4,14 @@ Matching, streams and resumes. [The list of areas](../README.md) explains each s
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
-| [last-stream-admitted-twice](last-stream-admitted-twice.md) | Each server can give out the last place for a stream | fixed |
 | [long-search-never-finishes](long-search-never-finishes.md) | A search that needs many ticks never finishes | open |
 | [backlog-held-up-on-a-cold-server](backlog-held-up-on-a-cold-server.md) | A stream's backlog was held up on a server that had just started | partly fixed |
 | [resume-in-a-short-stall](resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | partly fixed |
+| [long-deadline-gave-up-a-tick](long-deadline-gave-up-a-tick.md) | With a deadline of over a tick, a resume got `incomplete` for a result that had been delivered | fixed |
+| [names-expired-before-awaited-results](names-expired-before-awaited-results.md) | On the manual clock, names expired before a connected subscriber got its results | fixed |
+| [rider-got-its-old-slot](rider-got-its-old-slot.md) | A rider who came back to a hotspot got `exact` lists that lacked the true matches | fixed |
+| [trail-layer-was-not-sorted](trail-layer-was-not-sorted.md) | A trail query's `exact` list lacked vehicles that had started on the rider's own spot | fixed |
+| [last-stream-admitted-twice](last-stream-admitted-twice.md) | Each server can give out the last place for a stream | fixed |
 | [cancelled-ride-got-the-next-riders-results](cancelled-ride-got-the-next-riders-results.md) | A cancelled ride's subscriber got the next rider's results | fixed |
 | [cut-off-holders-were-not-awaited](cut-off-holders-were-not-awaited.md) | A resume did not wait for holders that were cut off just before a close | fixed |
 | [empty-list-without-shard-and-region](empty-list-without-shard-and-region.md) | A rider whose shard and region were lost together got an empty list | fixed |

@@ -5,9 +5,13 @@ Following another cluster, and switching to it. [The list of areas](../README.md
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [old-result-incomplete-after-a-switch](old-result-incomplete-after-a-switch.md) | After a switch, the old cluster gave a delivered result as incomplete | open |
-| [path-lacks-the-last-ticks](path-lacks-the-last-ticks.md) | Just after a switch, a vehicle's path lacks its newest positions | fixed |
-| [off-map-position-at-the-handover](off-map-position-at-the-handover.md) | A position on a removed road, just before a handover, costs two windows | partly fixed |
 | [successor-lacks-earlier-ticks](successor-lacks-earlier-ticks.md) | A successor gave up the tick before its first, and cannot answer for all earlier ones | partly fixed |
+| [no-names-after-the-owners-upgrade](no-names-after-the-owners-upgrade.md) | After its owner was upgraded in place, a standby copied no names | fixed |
+| [successor-went-back-to-the-founding](successor-went-back-to-the-founding.md) | A successor could get the shards and replicas that its owner was founded with | fixed |
+| [upgraded-standby-lacked-ends](upgraded-standby-lacked-ends.md) | A standby that was upgraded in place said `whole` without earlier ends and floors | fixed |
+| [way-back-left-no-owner](way-back-left-no-owner.md) | One named query just before a switch back to 0.6.0 left no owner | fixed |
+| [path-lacks-the-last-ticks](path-lacks-the-last-ticks.md) | Just after a switch, a vehicle's path lacks its newest positions | fixed |
+| [off-map-position-at-the-handover](off-map-position-at-the-handover.md) | A position on a removed road, just before a handover, costs two windows | fixed |
 | [clusters-followed-each-other](clusters-followed-each-other.md) | Two clusters followed each other, and nobody served | fixed |
 | [early-follow-left-a-tick-unowned](early-follow-left-a-tick-unowned.md) | An early --only-follow left the last tick with no owner | fixed |
 | [export-404-after-a-switch](export-404-after-a-switch.md) | After a switch the Java export said that saved positions were gone | fixed |
