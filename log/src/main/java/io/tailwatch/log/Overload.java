@@ -1,6 +1,7 @@
 package io.tailwatch.log;
 
 import io.tailwatch.model.Outcome;
+import io.tailwatch.paths.store.PositionTable;
 import org.jspecify.annotations.Nullable;
 
 /** Why a leader turned positions away. Each is a kind of {@link Outcome#UNAVAILABLE}, with a negative code of its own. */
@@ -28,7 +29,10 @@ public enum Overload {
 
     /** The outcome that any code stands for. */
     public static Outcome outcomeOf(byte code) {
-        return code < 0 ? Outcome.UNAVAILABLE : code == PositionLog.NAME_TAKEN ? Outcome.INVALID : Outcome.ofCode(code);
+        if (code < 0) {
+            return Outcome.UNAVAILABLE;
+        }
+        return code == PositionLog.NAME_TAKEN ? Outcome.INVALID : PositionTable.isLate(code) ? Outcome.LATE : Outcome.ofCode(code);
     }
 
     public String cause() {

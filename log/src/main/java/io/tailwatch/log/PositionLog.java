@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.runtime.Priority;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,11 @@ public interface PositionLog {
 
     String NAME_TAKEN_CAUSE = "another vehicle's name has the same number as this one; give this vehicle another name";
 
+    /** The codes of a fix that would move its vehicle back. Each is a kind of {@code Outcome.LATE}. */
+    byte OLDER_THAN_EARLIER = PositionTable.OLDER_THAN_EARLIER;
+
+    byte NEWER_THAN_LATER = PositionTable.NEWER_THAN_LATER;
+
     /** In place of the tick since which a reader has been given names: it wants none. */
     long WITHOUT_NAMES = Long.MAX_VALUE;
 
@@ -48,10 +54,11 @@ public interface PositionLog {
      *
      * @param leapt whether the shard was not running at the tick's close, and sealed it later along with others
      * @param names by position, those that the reader lacks
+     * @param stamps those that copy the fixes' times, or none at all
      */
-    record TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names) {
+    record TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names, long[] stamps) {
         public TickPositions(long[] vehicles, long[] points) {
-            this(vehicles, points, false, VehicleNames.NONE);
+            this(vehicles, points, false, VehicleNames.NONE, Stamp.NO_STAMPS);
         }
 
         /** Of several shards. It is leapt only if none was running. */
@@ -59,17 +66,21 @@ public interface PositionLog {
             int count = pieces.stream().mapToInt(piece -> piece.points.length).sum();
             long[] vehicles = new long[count];
             long[] points = new long[count];
+            long[] stamps = new long[pieces.stream().anyMatch(piece -> piece.stamps.length > 0) ? count : 0];
             var names = new VehicleNames.Builder();
             int at = 0;
             for (TickPositions piece : pieces) {
                 System.arraycopy(piece.vehicles, 0, vehicles, at, piece.points.length);
                 System.arraycopy(piece.points, 0, points, at, piece.points.length);
+                if (piece.stamps.length > 0) {
+                    System.arraycopy(piece.stamps, 0, stamps, at, piece.points.length);
+                }
                 for (int i = 0; i < piece.names.size(); i++) {
                     names.set(at + i, piece.names, i);
                 }
                 at += piece.points.length;
             }
-            return new TickPositions(vehicles, points, pieces.stream().allMatch(TickPositions::leapt), names.build());
+            return new TickPositions(vehicles, points, pieces.stream().allMatch(TickPositions::leapt), names.build(), stamps);
         }
 
         public TickPositions within(Slice slice) {
@@ -83,7 +94,7 @@ public interface PositionLog {
                     Arrays.stream(kept).mapToLong(i -> vehicles[i]).toArray(),
                     Arrays.stream(kept).mapToLong(i -> points[i]).toArray(),
                     leapt,
-                    names.select(kept));
+                    names.select(kept), Stamp.select(stamps, kept));
         }
     }
 
@@ -159,14 +170,20 @@ public interface PositionLog {
     }
 
     /**
-     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome}, {@link Overload} or {@link #NAME_TAKEN} code. Entries whose
+     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} or {@link Overload} code, or one of those above. Entries whose
      * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException} or
      * {@link TimeInDoubtException}.
      *
      * @param sender whose ration its conflicts come out of; the same on every server
      * @param names by position. The caller has checked that each vehicle is its name's number.
+     * @param stamps a {@link Stamp} for each position, or none at all
      */
-    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names);
+    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps);
+
+    /** The same without stamps. */
+    default CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
+        return save(sender, tick, vehicles, points, names, Stamp.NO_STAMPS);
+    }
 
     /** The same without names. */
     default CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {

@@ -161,14 +161,18 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         gathering.end();
     }
 
+    /** Those of the last batch that was saved. */
+    public volatile long[] lastStamps = {};
+
     @Override
     public boolean isStarting() {
         return starting;
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
         senders.add(sender);
+        lastStamps = stamps;
         return disk.thenApply(_ -> store(tick, vehicles, points, names));
     }
 

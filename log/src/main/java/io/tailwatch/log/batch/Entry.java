@@ -13,8 +13,8 @@ import java.util.List;
  * @param published the newest tick whose results the leader knows to be computed, or -1
  */
 public record Entry(long sealThrough, boolean sealsLast, long published, List<PackedPositions> batches) {
-    /** Of entries and of checkpoints. Format 3 has no names, 2 also always seals first, and 1 also has no {@link NumberedPositions}. */
-    public static final int FORMAT = 4;
+    /** Of entries and of checkpoints. Format 4 has no times, 3 also no names, 2 also always seals first, and 1 also has no {@link NumberedPositions}. */
+    public static final int FORMAT = 5;
 
     /** Reads to the array's end. The batches are views of it. */
     public static Entry read(ByteReader in) {

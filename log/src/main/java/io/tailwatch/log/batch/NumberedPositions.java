@@ -7,6 +7,7 @@ import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.paths.store.LoggedNames;
 import io.tailwatch.paths.store.NumberedVehicles;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Stamp;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,7 +25,7 @@ import java.util.List;
  * </pre>
  *
  * <p>Names follow as in the plain form, but without those that the span has had, and then comes the column that flags those.
- * See {@link LoggedNames}.
+ * See {@link LoggedNames}. Stamps are as in the plain form.
  *
  * @param origins for each of its positions, where that was in the batches laid end to end
  */
@@ -35,6 +36,12 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
 
     /** The batch is plain if the table gives no numbers for the tick. The sort is stable, so the first position still wins. */
     public static NumberedPositions of(List<PackedPositions> batches, PositionTable table) {
+        NumberedPositions numbered = withoutStamps(batches, table);
+        long[] stamps = Stamp.select(PackedPositions.stampsOf(batches), numbered.origins);
+        return new NumberedPositions(numbered.batch.withStamps(stamps), numbered.origins);
+    }
+
+    private static NumberedPositions withoutStamps(List<PackedPositions> batches, PositionTable table) {
         long tick = batches.getFirst().tick();
         int count = PackedPositions.countOf(batches);
         Workspace space = Workspace.ofThisThread(count);
@@ -106,7 +113,7 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
 
     /** Stores a batch of any form. */
     public static Outcomes store(PackedPositions batch, PositionTable table) {
-        int from = batch.withoutNames().from();
+        int from = batch.bare().from();
         byte form = batch.source()[from];
         if (form < UNSORTED) {
             return batch.storeIn(table);
@@ -126,7 +133,7 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         }
         batch.unpackPoints(in, space.points, 0);
         var vehicles = new NumberedVehicles(space.numbers, count, space.vehicles, idCount, given, digest);
-        table.store(batch.tick(), vehicles, space.points, namesOf(batch, space), space.bytes);
+        table.store(batch.tick(), vehicles, space.points, namesOf(batch, space), batch.stamps(), space.bytes);
         return Outcomes.decided(space.bytes, count);
     }
 

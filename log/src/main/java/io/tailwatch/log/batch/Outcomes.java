@@ -4,6 +4,7 @@ import io.tailwatch.log.Overload;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.store.PositionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,7 +98,7 @@ public record Outcomes(byte[] codes) {
     }
 
     private static boolean isFinal(byte code) {
-        return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || code == Outcome.LATE.code();
+        return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || PositionTable.isLate(code);
     }
 
     public boolean any(IntPredicate test) {

@@ -5,6 +5,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,11 +20,16 @@ import java.util.function.Consumer;
  * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
  *
  * <p>A batch with names is a 4, a block with the same batch without them, and then its {@link VehicleNamesCodec names}.
+ *
+ * <p>A batch with {@link Stamp stamps} is a 5, or a 6 if any names no tick. Then come a block with the same batch without them, the
+ * least stamp less one, and a column of each one's excess over that, with 0 for none.
  */
 public record PackedPositions(long tick, int count, byte[] source, int from, int length) {
     public static final int MAX_COUNT = 65_536;
 
     private static final byte NAMED = 4;
+    private static final byte STAMPED = 5;
+    private static final byte STAMPED_FOR_ANY_TICK = 6;
 
     public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count, VehicleNames names) {
         PackedPositions packed = pack(tick, vehicles, points, count);
@@ -67,22 +73,84 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     /** The same positions with names, in any form. */
     PackedPositions followedBy(int expectedBytes, Consumer<ByteWriter> names) {
+        return wrapped(NAMED, expectedBytes, names);
+    }
+
+    private PackedPositions wrapped(byte form, int expectedBytes, Consumer<ByteWriter> rest) {
         ByteWriter out = new ByteWriter(length + expectedBytes + 32)
-                .unsigned(NAMED)
+                .unsigned(form)
                 .unsigned(length)
                 .raw(source, from, length);
-        names.accept(out);
+        rest.accept(out);
         return new PackedPositions(tick, count, out.array(), 0, out.size());
     }
 
-    public boolean hasNames() {
-        return source[from] == NAMED;
-    }
-
-    public PackedPositions withoutNames() {
-        if (!hasNames()) {
+    /** The same positions, in any form, with the first {@code count} of these. */
+    public PackedPositions withStamps(long[] stamps) {
+        if (stamps.length == 0) {
             return this;
         }
+        long base = Arrays.stream(stamps, 0, count).filter(stamp -> stamp != Stamp.NONE).min().orElse(1) - 1;
+        Workspace space = Workspace.ofThisThread(count);
+        for (int i = 0; i < count; i++) {
+            space.values[i] = stamps[i] == Stamp.NONE ? 0 : stamps[i] - base;
+        }
+        return wrapped(
+                Arrays.stream(stamps, 0, count).anyMatch(Stamp::namesNoTick) ? STAMPED_FOR_ANY_TICK : STAMPED,
+                2 * count,
+                out -> BitColumn.write(out.unsigned(base), space.values, count, space.bytes));
+    }
+
+    public boolean hasStamps() {
+        return source[from] == STAMPED || mayBeInAnotherTick();
+    }
+
+    /** Whether any of its fixes came without a tick. */
+    public boolean mayBeInAnotherTick() {
+        return source[from] == STAMPED_FOR_ANY_TICK;
+    }
+
+    public long[] stamps() {
+        if (!hasStamps()) {
+            return Stamp.NO_STAMPS;
+        }
+        ByteReader in = inner().after();
+        long base = in.unsigned();
+        long[] stamps = new long[count];
+        BitColumn.read(in, stamps, 0, count);
+        Arrays.setAll(stamps, i -> stamps[i] == 0 ? Stamp.NONE : stamps[i] + base);
+        return stamps;
+    }
+
+    /** End to end. */
+    public static long[] stampsOf(List<PackedPositions> batches) {
+        if (batches.stream().noneMatch(PackedPositions::hasStamps)) {
+            return Stamp.NO_STAMPS;
+        }
+        long[] all = new long[countOf(batches)];
+        int to = 0;
+        for (PackedPositions batch : batches) {
+            long[] own = batch.stamps();
+            System.arraycopy(own, 0, all, to, own.length);
+            to += batch.count;
+        }
+        return all;
+    }
+
+    private PackedPositions withoutStamps() {
+        return hasStamps() ? inner() : this;
+    }
+
+    public boolean hasNames() {
+        return source[withoutStamps().from] == NAMED;
+    }
+
+    /** Without names and stamps. */
+    public PackedPositions bare() {
+        return hasNames() ? withoutStamps().inner() : withoutStamps();
+    }
+
+    private PackedPositions inner() {
         var in = new ByteReader(source, from + 1);
         int innerLength = in.unsignedInt();
         return new PackedPositions(tick, count, source, in.skip(innerLength), innerLength);
@@ -90,7 +158,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     /** What the names add to its length. */
     public int nameBytes() {
-        return length - withoutNames().length;
+        return withoutStamps().length - bare().length;
     }
 
     /** A view, like this batch. */
@@ -99,8 +167,11 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
     }
 
     ByteReader atNames() {
-        PackedPositions positions = withoutNames();
-        return new ByteReader(source, positions.from + positions.length);
+        return bare().after();
+    }
+
+    private ByteReader after() {
+        return new ByteReader(source, from + length);
     }
 
     /** End to end. */
@@ -164,7 +235,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
     public Outcomes storeIn(PositionTable table) {
         Workspace space = Workspace.ofThisThread(count);
         unpack(space.vehicles, space.points, 0);
-        table.store(tick, space.vehicles, space.points, count, names(), space.bytes);
+        table.store(tick, space.vehicles, space.points, count, names(), stamps(), space.bytes);
         return Outcomes.decided(space.bytes, count);
     }
 
@@ -179,7 +250,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     /** Fills the arrays from index {@code to} on. */
     void unpack(long[] vehicles, long[] points, int to) {
-        var in = new ByteReader(source, withoutNames().from);
+        var in = new ByteReader(source, bare().from);
         boolean rising = in.unsigned() == 1;
         long first = rising ? in.unsigned() : 0;
         BitColumn.read(in, vehicles, to, count);

@@ -3,14 +3,15 @@ package io.tailwatch.log.batch;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Futures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** An entry that is being filled. The batches of each tick become one. */
+/** An entry that is being filled. The batches of each tick become one, or two if some have stamps, which so cost the others nothing. */
 public final class PendingEntry {
-    /** No position takes 20 bytes, so an entry stays well below the most that a group takes. */
+    /** No position takes 20 bytes beside its name and stamp, so an entry stays well below the most that a group takes. */
     private static final int MOST_POSITIONS = 150_000;
 
     private static final int BYTES_A_POSITION = 20;
@@ -20,7 +21,9 @@ public final class PendingEntry {
 
     private record Tick(List<PackedPositions> batches, CompletableFuture<Outcomes> outcomes) {}
 
-    private final TreeMap<Long, Tick> ticks = new TreeMap<>();
+    private record Key(long tick, boolean hasStamps) {}
+
+    private final TreeMap<Key, Tick> ticks = new TreeMap<>(Comparator.comparingLong(Key::tick).thenComparing(Key::hasStamps));
     private int positions;
 
     public boolean isEmpty() {
@@ -31,13 +34,13 @@ public final class PendingEntry {
         return positions + sizeOf(batch) <= MOST_POSITIONS;
     }
 
-    /** Names count as the positions that would take their bytes. */
+    /** Names and stamps count as the positions that would take their bytes. */
     private static int sizeOf(PackedPositions batch) {
-        return batch.count() + batch.nameBytes() / BYTES_A_POSITION;
+        return batch.count() + (batch.length() - batch.bare().length()) / BYTES_A_POSITION;
     }
 
     public CompletableFuture<Outcomes> add(PackedPositions batch) {
-        Tick tick = ticks.computeIfAbsent(batch.tick(), _ -> new Tick(new ArrayList<>(), new CompletableFuture<>()));
+        Tick tick = ticks.computeIfAbsent(new Key(batch.tick(), batch.hasStamps()), _ -> new Tick(new ArrayList<>(), new CompletableFuture<>()));
         int from = PackedPositions.countOf(tick.batches);
         tick.batches.add(batch);
         positions += sizeOf(batch) + HEADER_POSITIONS;
@@ -50,7 +53,7 @@ public final class PendingEntry {
         List<NumberedPositions> merged = all.stream()
                 .map(tick -> NumberedPositions.of(tick.batches, table))
                 .toList();
-        boolean sealsLast = ticks.floorKey(sealThrough) != null;
+        boolean sealsLast = ticks.floorKey(new Key(sealThrough, true)) != null;
         var entry = new Entry(
                 sealThrough,
                 sealsLast,

@@ -4,15 +4,16 @@ import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.Stamp;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
 /** Positions of one tick, as {@link PositionLog#save} takes them. */
-public record Save(long tick, long[] vehicles, long[] points, VehicleNames names) {
+public record Save(long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
     private static final byte WITHHELD = Overload.TOO_MANY_CONFLICTS.code();
 
     public static Save unpack(PackedPositions batch) {
-        var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()], batch.names());
+        var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()], batch.names(), batch.stamps());
         batch.unpack(save.vehicles, save.points, 0);
         return save;
     }
@@ -23,11 +24,15 @@ public record Save(long tick, long[] vehicles, long[] points, VehicleNames names
 
     public PackedPositions pack(int[] indexes) {
         return PackedPositions.pack(
-                tick, select(vehicles, indexes), select(points, indexes), indexes.length, names.select(indexes));
+                tick, select(vehicles, indexes), select(points, indexes), indexes.length, names.select(indexes)).withStamps(Stamp.select(stamps, indexes));
     }
 
     private static long[] select(long[] values, int[] indexes) {
         return Arrays.stream(indexes).mapToLong(index -> values[index]).toArray();
+    }
+
+    public boolean hasStamps() {
+        return stamps.length > 0;
     }
 
     public boolean isValid(int index) {

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 public final class Forwarder {
     private record Held(long sender, Save save, CompletableFuture<Outcomes> outcomes) {}
 
-    private record Route(long sender, Layout layout) {}
+    private record Route(long sender, Layout layout, boolean hasStamps) {}
 
     /** Small requests go first, so they get whatever a leader has to ration. */
     private static final Comparator<Held> ORDER = Comparator.comparing(
@@ -122,7 +122,7 @@ public final class Forwarder {
             held.take().stream()
                     .sorted(ORDER)
                     .collect(Collectors.groupingBy(
-                            each -> new Route(each.sender, layouts.at(each.save.tick())),
+                            each -> new Route(each.sender, layouts.at(each.save.tick()), each.save.hasStamps()),
                             LinkedHashMap::new,
                             Collectors.toList()))
                     .forEach((route, round) -> send(view, route, round));

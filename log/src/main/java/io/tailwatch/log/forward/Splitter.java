@@ -6,6 +6,7 @@ import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,18 +21,22 @@ final class Splitter {
 
     private final long[][] vehicles;
     private final long[][] points;
+    /** A shard's is empty unless the batch that it is filling has stamps. */
+    private final long[][] stamps;
+
     private final VehicleNames.Builder[] names;
     private final int[] counts;
 
     Splitter(int shards) {
         vehicles = new long[shards][1];
         points = new long[shards][1];
+        stamps = new long[shards][0];
         names = new VehicleNames.Builder[shards];
         Arrays.setAll(names, _ -> new VehicleNames.Builder());
         counts = new int[shards];
     }
 
-    /** Each shard's batches. Neighbouring requests of one tick share them. */
+    /** Each shard's batches. Neighbouring requests of one tick share them. All must have stamps, or none. */
     List<List<PackedPositions>> split(List<Save> saves) {
         List<List<PackedPositions>> batches = Stream.<List<PackedPositions>>generate(ArrayList::new)
                 .limit(counts.length)
@@ -78,6 +83,7 @@ final class Splitter {
 
     private void deal(Save save, List<List<PackedPositions>> batches) {
         boolean named = !save.names().isEmpty();
+        boolean stamped = save.hasStamps();
         for (int i = 0; i < save.count(); i++) {
             if (save.isValid(i)) {
                 int shard = ShardHash.shardOf(save.vehicles()[i], counts.length);
@@ -87,6 +93,12 @@ final class Splitter {
                 int at = counts[shard]++;
                 vehicles[shard][at] = save.vehicles()[i];
                 points[shard][at] = save.points()[i];
+                if (stamped) {
+                    if (stamps[shard].length <= at) {
+                        stamps[shard] = Arrays.copyOf(stamps[shard], 2 * at + 16);
+                    }
+                    stamps[shard][at] = save.stamps()[i];
+                }
                 if (named) {
                     names[shard].set(at, save.names(), i);
                     if (names[shard].bytes() >= NAME_BYTES) {
@@ -110,7 +122,8 @@ final class Splitter {
         if (counts[shard] > 0) {
             batches.get(shard)
                     .add(PackedPositions.pack(
-                            tick, vehicles[shard], points[shard], counts[shard], names[shard].build()));
+                            tick, vehicles[shard], points[shard], counts[shard], names[shard].build()).withStamps(stamps[shard]));
+ stamps[shard] = Stamp.NO_STAMPS;
             names[shard].clear();
             counts[shard] = 0;
         }

@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 /**
  * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for or that come too suddenly, and a flood of
  * repeats. A known vehicle's next position always passes, and so does a rider's. Telling these apart takes a lookup for each position, so it is
- * done only within reach of a limit. Room is counted in vehicles, and a new name takes a part of one's. On its loop only.
+ * done only within reach of a limit. Room is counted in vehicles, and a new name takes a part of one's. So do a vehicle's times, once it has any. On its loop only.
  */
 final class ShardAdmission {
     /** A second's ration of repeats is this many, and two for each vehicle: all can be sent again after a fault. */
@@ -71,7 +71,7 @@ final class ShardAdmission {
             boolean sealed,
             PositionTable table,
             Function<PackedPositions, CompletableFuture<Outcomes>> save) {
-        long vehicles = table.vehicleCount() + VehicleRoom.ofNames(table.nameBytes());
+        long vehicles = table.vehicleCount() + VehicleRoom.ofNames(table.extraBytes());
         long ration = LEAST_REPEATS + 2L * table.vehicleCount();
         int count = batch.count();
         long mostRoom = count

@@ -9,6 +9,7 @@ import io.tailwatch.log.batch.Entry;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.PendingEntry;
+import io.tailwatch.log.batch.Save;
 import io.tailwatch.log.batch.SaveRequest;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.TickClock;
@@ -198,7 +199,7 @@ public final class ShardLeader {
         var tooLate = new ArrayList<Offer>();
         for (Offer offer : offered) {
             switch (judge(offer, lease, closed, table.sealed(), noDisk)) {
-                case STORE -> spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
+                case STORE -> spend(entries, offer, () -> disclosed(offer, table, admit(offer.sender, offer.batch, table)));
                 case LOOK_UP -> tooLate.add(offer);
                 case NOT_HERE -> offer.outcomes.complete(Outcomes.NOT_PROPOSED);
                 case NO_DISK -> offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
@@ -327,8 +328,25 @@ public final class ShardLeader {
         });
     }
 
-    private CompletableFuture<Outcomes> disclosed(Offer offer, CompletableFuture<Outcomes> found) {
-        return found.thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
+    private CompletableFuture<Outcomes> disclosed(Offer offer, PositionTable table, CompletableFuture<Outcomes> found) {
+        return found.thenCompose(outcomes -> withRepeats(offer.batch, table, outcomes))
+                .thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
+    }
+
+    /** A fix that came without a tick, and was refused for this one, may be saved in another. */
+    private CompletableFuture<Outcomes> withRepeats(PackedPositions batch, PositionTable table, Outcomes found) {
+        if (!batch.mayBeInAnotherTick() || found.isAllAccepted()) {
+            return CompletableFuture.completedFuture(found);
+        }
+        CompletableFuture<Outcomes> searched = CompletableFuture.supplyAsync(
+                () -> {
+                    Save fixes = Save.unpack(batch);
+                    byte[] codes = found.forEachOf(batch.count());
+                    table.findRepeats(fixes.vehicles(), fixes.points(), fixes.stamps(), codes);
+                    return Outcomes.decided(codes, codes.length);
+                },
+                parts.lookups());
+        return Futures.after(searched, parts.loop(), (_, _) -> {});
     }
 
     private CompletableFuture<Outcomes> admit(long sender, PackedPositions batch, PositionTable table) {
@@ -379,7 +397,7 @@ public final class ShardLeader {
                 lookups,
                 offer,
                 () -> disclosed(
-                        offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
+                        offer, table, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
     }
 
     /** A sealed tick never changes, so storing in it only finds the outcomes. */

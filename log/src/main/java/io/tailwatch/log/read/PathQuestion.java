@@ -135,7 +135,7 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     static PositionLog.TickPositions joined(List<PackedPositions> batches, boolean leapt) {
         int count = PackedPositions.countOf(batches);
         var all = new PositionLog.TickPositions(
-                new long[count], new long[count], leapt, PackedPositions.namesOf(batches));
+                new long[count], new long[count], leapt, PackedPositions.namesOf(batches), PackedPositions.stampsOf(batches));
         PackedPositions.unpackAll(batches, all.vehicles(), all.points());
         return all;
     }
@@ -244,10 +244,10 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         long namedSince = in.unsigned();
         var slice = new Slice(in.unsignedInt(), in.unsignedInt());
         var out = new ByteWriter(13 * machine.table().vehicleCount()).unsigned(machine.leaptOver(tick) ? LEAPT : 1);
-        machine.table().export(tick, namedSince, PackedPositions.MAX_COUNT, (vehicles, points, names) -> {
-            var own = new PositionLog.TickPositions(vehicles, points, false, names).within(slice);
+        machine.table().export(tick, namedSince, PackedPositions.MAX_COUNT, (vehicles, points, names, stamps) -> {
+            var own = new PositionLog.TickPositions(vehicles, points, false, names, stamps).within(slice);
             if (own.points().length > 0) {
-                PackedPositions.pack(tick, own.vehicles(), own.points(), own.points().length, own.names())
+                PackedPositions.pack(tick, own.vehicles(), own.points(), own.points().length, own.names()).withStamps(own.stamps())
                         .write(out);
             }
         });

@@ -100,7 +100,7 @@ public final class LostGenerationFiles {
                     tick,
                     tick,
                     PackedPositions.MAX_COUNT,
-                    (vehicles, points, names) ->
+                    (vehicles, points, names, _) ->
                             batches.add(PackedPositions.pack(tick, vehicles, points, points.length, names)));
         }
         return new Part(tick, end, batches);

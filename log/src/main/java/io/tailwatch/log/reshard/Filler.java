@@ -110,7 +110,7 @@ public final class Filler {
     }
 
     private static List<PackedPositions> pack(long tick, TickPositions positions) {
-        var all = new Save(tick, positions.vehicles(), positions.points(), positions.names());
+        var all = new Save(tick, positions.vehicles(), positions.points(), positions.names(), positions.stamps());
         List<PackedPositions> batches = new ArrayList<>();
         for (int from = 0; from < all.count(); from += BATCH_POSITIONS) {
             batches.add(all.pack(IntStream.range(from, Math.min(all.count(), from + BATCH_POSITIONS))

@@ -148,7 +148,7 @@ final class NameTable {
         spanNames.headMap(tick).clear();
     }
 
-    /** Stores a batch in an open tick that has room for it. A position that is refused gives no name. */
+    /** Stores a batch, from that index on, in an open tick that has room for it. A position that is refused gives no name. */
     void store(
             long tick,
             long sealed,
@@ -156,13 +156,14 @@ final class NameTable {
             VehicleSlots vehicles,
             int[] slots,
             long[] points,
+            int from,
             int count,
             LoggedNames names,
             byte[] outcomes) {
         reach(vehicles.limit());
         int[] ofSpan = spanNames.getOrDefault(TickSpans.startOf(tick), NO_SPAN_NAMES);
-        int usualFrom = usualFrom(slots, count, names.hasSpanName(), ofSpan);
-        for (int i = 0; i < usualFrom; i++) {
+        int usualFrom = usualFrom(slots, from, count, names.hasSpanName(), ofSpan);
+        for (int i = from; i < usualFrom; i++) {
             int slot = slots[i];
             outcomes[i] = names.refersToSpan(i) || names.written().has(i)
                     ? storeNamed(tick, sealed, into, vehicles, slot, points[i], names, i, ofSpan)
@@ -233,12 +234,12 @@ final class NameTable {
      * The index from which every position has its span name, and that holds its number. New vehicles come first in a
      * numbered batch, so that is nearly all. No branch waits for a slot's fields, so their cache misses overlap.
      */
-    private int usualFrom(int[] slots, int count, long[] hasSpanName, int[] ofSpan) {
+    private int usualFrom(int[] slots, int first, int count, long[] hasSpanName, int[] ofSpan) {
         if (hasSpanName.length == 0 || ofSpan.length == 0 || !refusals.isEmpty()) {
             return count;
         }
-        int from = 0;
-        for (int i = 0; i < count; i++) {
+        int from = first;
+        for (int i = first; i < count; i++) {
             int slot = slots[i];
             int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
             // Its sign is set unless the position is usual.

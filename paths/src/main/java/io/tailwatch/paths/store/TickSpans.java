@@ -7,7 +7,17 @@ package io.tailwatch.paths.store;
 public final class TickSpans {
     public static final int TICKS = 16;
 
+    /**
+     * The manual clock takes positions for any future tick. One that is further than this ahead of the seal would pin the log for
+     * ever, so it travels in the checkpoint instead.
+     */
+    static final long STRAY_TICKS = 1024;
+
     private TickSpans() {}
+
+    public static boolean isStray(long sealed, long tick) {
+        return tick - STRAY_TICKS > sealed;
+    }
 
     /** The first tick of the span that holds this one. */
     public static long startOf(long tick) {

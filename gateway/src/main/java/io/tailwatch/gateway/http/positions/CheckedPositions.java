@@ -117,8 +117,8 @@ record CheckedPositions(
         return all;
     }
 
-    CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares) {
-        FixTimes own = FixTimes.arrange(batch, points, batchTime, shares);
+    CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares, int earlierTicks) {
+        FixTimes own = FixTimes.arrange(batch, points, batchTime, shares, earlierTicks);
         return new CheckedPositions(tick, vehicles, points, own.arranged(names), details, own);
     }
 

@@ -4,6 +4,7 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -19,8 +20,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * What a batch's own times decide. A fix that is too old is kept from the log. Of a vehicle's other fixes the newest counts. The log saves
+ * What a batch's own times decide. A fix that is too old is kept from the log, unless it may be a repeat of one in an earlier tick. Of a vehicle's other fixes the newest counts. The log saves
  * the first that it can, so it is given them newest first, and their outcomes change back. So a repeat gets the same outcomes.
+ * With a greatest age the times go to the log too, which keeps each vehicle's in order.
  */
 final class FixTimes {
     static final FixTimes NONE = new FixTimes(new BatchTime(0, Schedule.MANUAL, BatchTime.STRICT), new double[0]);
@@ -32,6 +34,8 @@ final class FixTimes {
     /** For each position that the log is given, its index as sent. Empty if none has moved. */
     private int[] origins = {};
 
+    private long[] stamps = Stamp.NO_STAMPS;
+
     private FixTimes(BatchTime batchTime, double[] shares) {
         this.batchTime = batchTime;
         this.shares = shares;
@@ -41,9 +45,11 @@ final class FixTimes {
      * Changes the points to those for the log. A fix without a time is compared with none, and keeps its place.
      *
      * @param shares each position's {@link OwnTime#shareOfTick}
+     * @param earlierTicks how many ticks before this one may have its fixes already: 0 if the batch names its tick
      */
-    static FixTimes arrange(PositionBatch batch, long[] points, BatchTime batchTime, double[] shares) {
+    static FixTimes arrange(PositionBatch batch, long[] points, BatchTime batchTime, double[] shares, int earlierTicks) {
         FixTimes times = new FixTimes(batchTime, shares);
+        Stamp.Kind kind = earlierTicks == 0 ? Stamp.Kind.FOR_ITS_TICK : Stamp.Kind.FOR_ANY_TICK;
         Long2IntMap firstByVehicle = new Long2IntOpenHashMap(points.length);
         firstByVehicle.defaultReturnValue(-1);
         Int2ObjectMap<IntList> rivalsByFirst = new Int2ObjectOpenHashMap<>(0);
@@ -51,7 +57,9 @@ final class FixTimes {
             if (points[i] == Point.NONE || Double.isNaN(shares[i])) {
                 continue;
             }
-            if (batchTime.isTooOld(shares[i])) {
+            if (!batchTime.isTooOld(shares[i])) {
+                times.stamp(i, kind);
+            } else if (batchTime.isTooOld(shares[i] + earlierTicks) || !times.stamp(i, Stamp.Kind.TOO_OLD)) {
                 points[i] = Point.NONE;
                 times.tooOld.set(i);
                 continue;
@@ -68,8 +76,24 @@ final class FixTimes {
             rivalsByFirst.values().forEach(rivals -> times.putBestFirst(rivals, batch));
             long[] sent = points.clone();
             Arrays.setAll(points, i -> sent[times.origins[i]]);
+            times.stamps = Stamp.select(times.stamps, times.origins);
         }
         return times;
+    }
+
+    /** Says whether it could. A manual clock's ticks may be too large to have times. */
+    private boolean stamp(int index, Stamp.Kind kind) {
+        if (isStrict() || batchTime.tick() >= Stamp.MOST_MILLIS / batchTime.schedule().tickMillis()) {
+            return false;
+        }
+        stamps = stamps.length == 0 ? new long[shares.length] : stamps;
+        stamps[index] = Stamp.of(batchTime.tick() * batchTime.schedule().tickMillis() + Math.round(shares[index] * (double) batchTime.schedule().tickMillis()), kind);
+        return stamps[index] != Stamp.NONE;
+    }
+
+    /** For the arranged points. */
+    long[] stamps() {
+        return stamps;
     }
 
     /** Of two names with one number the later is refused, so its fixes stay behind. */

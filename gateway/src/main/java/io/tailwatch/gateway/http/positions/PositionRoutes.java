@@ -19,6 +19,7 @@ import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.replica.Retention;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.RoadGraph;
@@ -141,7 +142,7 @@ public final class PositionRoutes {
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
             case JSON ->
                 PositionsJson.read(body, graph, parts.config().schedule(), onTick)
-                        .place(snapper, this::runningTick);
+                        .place(snapper, this::runningTick, Retention.ticksKept(parts.config().schedule(), parts.config().window()));
         };
     }
 
@@ -247,7 +248,7 @@ public final class PositionRoutes {
     }
 
     private CompletableFuture<byte[]> append(long sender, CheckedPositions positions) {
-        return parts.log().save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names());
+        return parts.log().save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names(), positions.times().stamps());
     }
 
     /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */

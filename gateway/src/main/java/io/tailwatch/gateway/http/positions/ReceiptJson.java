@@ -58,6 +58,14 @@ final class ReceiptJson {
         json.append("]}");
     }
 
+    private static @Nullable String whyOutOfOrder(byte code) {
+        return switch (code) {
+            case PositionLog.OLDER_THAN_EARLIER -> "a newer fix of this vehicle is saved in an earlier tick";
+            case PositionLog.NEWER_THAN_LATER -> "an older fix of this vehicle is saved in a later tick";
+            default -> null;
+        };
+    }
+
     /** The rest of a rejection's object, after its index. */
     private static String reasonAndDetail(byte code, @Nullable String fault, String now) {
         Outcome outcome = Overload.outcomeOf(code);
@@ -65,6 +73,7 @@ final class ReceiptJson {
         String detail = switch (outcome) {
             case EARLY, EXPIRED -> now;
             case UNAVAILABLE -> overload == null ? null : overload.cause();
+            case LATE -> whyOutOfOrder(code);
             default -> code == PositionLog.NAME_TAKEN ? PositionLog.NAME_TAKEN_CAUSE : fault;
         };
         var json = new StringBuilder(",\"reason\":\"").append(outcome.reason());

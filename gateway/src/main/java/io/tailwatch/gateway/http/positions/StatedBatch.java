@@ -154,9 +154,10 @@ final class StatedBatch {
      * Only a batch with coordinates waits for the snapper.
      *
      * @param runningTick for a batch that names none
+     * @param ticksKept how many earlier ticks may have the fixes of such a batch already
      */
     CompletableFuture<CheckedPositions> place(
-            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick) {
+            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick, int ticksKept) {
         Long stated = tick;
         if (stated == null && maxAgeMillis == BatchTime.STRICT) {
             throw new Refusal(400, "tick is missing; only a batch with " + MAX_AGE + " may leave it out");
@@ -169,7 +170,7 @@ final class StatedBatch {
                 ? CompletableFuture.completedFuture(points)
                 : snapper.thenApply(ready -> snap(ready, points));
         return placed.thenCompose(_ -> stated == null ? runningTick.get() : CompletableFuture.completedFuture(stated))
-                .thenApply(known -> checked(known, batch, points));
+                .thenApply(known -> checked(known, batch, points, stated == null ? ticksKept : 0));
     }
 
     private long[] snap(Snapper snapper, long[] points) {
@@ -189,13 +190,13 @@ final class StatedBatch {
                 : "no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon();
     }
 
-    private CheckedPositions checked(long tick, PositionBatch read, long[] points) {
+    private CheckedPositions checked(long tick, PositionBatch read, long[] points, int earlierTicks) {
         BatchTime batchTime = new BatchTime(tick, schedule, maxAgeMillis);
         checkTicks(batchTime);
         double[] shares = sharesOfTick(batchTime);
         var batch = new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
         CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
-        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares);
+        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares, earlierTicks);
     }
 
     private void checkTicks(BatchTime batchTime) {
