@@ -71,7 +71,7 @@ final class Outbox {
     private final Closes closes = new Closes();
     private final Hedges hedges = new Hedges(System::nanoTime);
 
-    /** The newest tick for which a position has been refused as late. */
+    /** The newest tick that a reply has shown to be closed. */
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
     /** Of each kind, the newest errand that has yet to leave. */
@@ -253,7 +253,7 @@ final class Outbox {
                         call, backoff, mayRepeat ? hedges.of(call, closes.lastNanos(tick)) : Hedges.Hedge.NONE);
                 reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
                 bundle.read(reply);
-                if (bundle.foundLate()) {
+                if (bundle.foundClosed(reply)) {
                     closed.accumulateAndGet(tick, Math::max);
                 } else if (seemedClosed && reply.closesInMillis().orElse(0) > 0) {
                     // A cluster that was restored with longer ticks has lower numbers.

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Gives each fix that comes the earliest tick that is still open, is not before the fix's own, and lies between those of its vehicle's
- * older and newer fixes. So no vehicle goes back to an older place. Once a vehicle's fixes have overtaken each other, it also leaves
+ * older and newer fixes. So the cluster refuses none for its order. Once a vehicle's fixes have overtaken each other, it also leaves
  * ticks free for those that seem to be on their way, as a jitter buffer does. Not thread-safe. See journal/fixes-as-they-come.md.
  */
 public final class TickChooser {
@@ -57,6 +57,23 @@ public final class TickChooser {
         return track.place(timeMillis, schedule, nowMillis);
     }
 
+    /** Frees the tick of a fix that the cluster has found invalid. */
+    void withdraw(long vehicle, long timeMillis) {
+        Track track = recent.getOrDefault(vehicle, earlier.get(vehicle));
+        if (track != null) {
+            track.placed.removeIf(fix -> fix.timeMillis == timeMillis);
+        }
+    }
+
+    /** Whether no tick that the cluster takes now can have a fix of this time. */
+    boolean isFromTheFuture(long timeMillis, Schedule schedule, long nowMillis) {
+        return firstTickFor(timeMillis, schedule, nowMillis) > schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
+    }
+
+    private long firstTickFor(long timeMillis, Schedule schedule, long nowMillis) {
+        return schedule.tickAt(timeMillis);
+    }
+
     private void forgetOld(Schedule schedule, long nowMillis) {
         long ofUse =
                 maxAgeMillis + schedule.closeDelayMillis() + (Schedule.MAX_TICKS_AHEAD + 2) * schedule.tickMillis();
@@ -93,7 +110,7 @@ public final class TickChooser {
             if (at > 0 && placed.get(at - 1).timeMillis == timeMillis) {
                 return placed.get(at - 1).tick;
             }
-            long own = schedule.tickAt(timeMillis);
+            long own = firstTickFor(timeMillis, schedule, nowMillis);
             long running = schedule.tickAt(nowMillis);
             long tick = Math.max(Math.max(own, open), at == 0 ? 0 : placed.get(at - 1).tick + 1);
             boolean isOvertaken = at < placed.size();
@@ -104,7 +121,7 @@ public final class TickChooser {
             if (tick > (isOvertaken ? placed.get(at).tick - 1 : Math.max(awaitedUntil, running + 1))) {
                 return NONE;
             }
-            if (own > running + Schedule.MAX_TICKS_AHEAD || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
+            if (isFromTheFuture(timeMillis, schedule, nowMillis) || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
                 return tick;
             }
             if (!isOvertaken && at > 0) {

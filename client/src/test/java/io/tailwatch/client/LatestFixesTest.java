@@ -18,6 +18,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
@@ -115,6 +117,65 @@ class LatestFixesTest {
                     .forEach(CompletableFuture::join);
         }
         assertThat(ticksAhead).hasSizeGreaterThanOrEqualTo(2).allMatch(ahead -> ahead <= Schedule.MAX_TICKS_AHEAD);
+    }
+
+    /** A cluster that finds a latitude of 0 invalid, and else saves a vehicle's newest fix. */
+    private static FakeServer judging(LongSupplier clock, long tickMillis) throws IOException {
+        return new FakeServer((number, exchange) -> {
+            if (exchange.getRequestMethod().equals("GET")) {
+                reply(exchange, 200, "{'clock':'wall','tick_ms':%d,'close_delay_ms':500,'now_ms':%d}".formatted(tickMillis, clock.getAsLong()));
+                return;
+            }
+            StringBuilder codes = new StringBuilder();
+            for (JsonNode fix : Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class).get("positions")) {
+                Outcome outcome = fix.get("time").asLong() > 100 * tickMillis + clock.getAsLong() ? Outcome.EARLY
+                        : fix.get("lat").asDouble() == 0 ? Outcome.INVALID
+                        : codes.indexOf("0") < 0 ? Outcome.ACCEPTED : Outcome.CONFLICT;
+                codes.append(outcome.code());
+            }
+            reply(exchange, 200, "{'outcomes':'" + codes + "'}");
+        });
+    }
+
+    @Test
+    void aFixThatTheClusterRefusesKeepsBackNoValidOne() throws IOException, InterruptedException {
+        long now = 36_001_000;
+        try (FakeServer server = judging(() -> now, 3_600_000);
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
+            LatestFixes fixes = new LatestFixes(client, MAX_AGE);
+            Fix valid = new Fix("cab", 1, 2);
+            Fix invalid = new Fix("cab", 0, 2);
+
+            assertThat(fixes.send(List.of(valid.madeAt(now - 4), valid.madeAt(now - 3), invalid.madeAt(now - 2), invalid.madeAt(now - 1), valid.madeAt(1000 * now))).join())
+                    .map(Placed::outcome)
+                    .containsExactly(Outcome.CONFLICT, Outcome.ACCEPTED, Outcome.INVALID, Outcome.INVALID, Outcome.EARLY);
+
+            fixes.send(List.of(new Fix("van", 0, 2).madeAt(now - 1))).join();
+            assertThat(fixes.send(List.of(new Fix("van", 1, 2).madeAt(now - 2))).join())
+                    .containsExactly(new Placed(10, Outcome.ACCEPTED));
+        }
+    }
+
+    @Test
+    void slowFirstAnswersDoNotPutTheClockAhead() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        LongSupplier clock = () -> 100_000 + (System.nanoTime() - startNanos) / 1_000_000;
+        AtomicInteger asked = new AtomicInteger();
+        LongSupplier slowAtFirst = () -> {
+            int number = asked.incrementAndGet();
+            for (long until = clock.getAsLong() + (number == 1 ? 100 : number == 2 ? 6000 : 0); clock.getAsLong() < until; ) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            return clock.getAsLong();
+        };
+        try (FakeServer server = judging(slowAtFirst, 1000);
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
+            LatestFixes fixes = new LatestFixes(client, Duration.ofHours(1));
+
+            Placed placed = fixes.send(List.of(new Fix("cab", 1, 2).madeAt(100_000))).join().get(0);
+
+            assertThat(placed.tick()).isLessThanOrEqualTo(clock.getAsLong() / 1000 + Schedule.MAX_TICKS_AHEAD);
+        }
     }
 
     @Test

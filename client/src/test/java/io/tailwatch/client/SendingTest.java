@@ -492,6 +492,37 @@ class SendingTest {
     }
 
     @Test
+    void aFixThatIsTooOldPutsNoBatchOfItsOpenTickBehindABacklog() throws IOException, InterruptedException {
+        CountDownLatch recovered = new CountDownLatch(1);
+        Semaphore repeats = new Semaphore(0);
+        int size = Bundle.MAX_POSITIONS;
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestHeaders().getFirst("Content-Type").contains("json")) {
+                        exchange.getResponseHeaders().add(PositionBatchCodec.CLOSES_IN_HEADER, "900");
+                    } else if (batchIn(exchange).size() == size) {
+                        repeats.release();
+                        recovered.await();
+                    }
+                    reply(exchange, 200, "{'rejected':[{'index':0,'reason':'late'}]}");
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(5)).withGiveUpAfter(Duration.ofMinutes(5)))) {
+            client.send(FOUR).join();
+            PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
+            IntStream.range(0, 16).forEach(each -> {
+                var unused = client.send(old);
+            });
+            repeats.acquire(4);
+            CoordinateBatch.Fix fix = new CoordinateBatch.Fix(1, 10, 20);
+            CoordinateBatch open = new CoordinateBatch(8, List.of(fix, fix), Duration.ofSeconds(6));
+
+            for (int call = 0; call < 3; call++) {
+                assertThat(client.send(open).join().outcome(1)).isEqualTo(Outcome.ACCEPTED);
+            }
+            recovered.countDown();
+        }
+    }
+
+    @Test
     void aRefusedRequestGivesBackItsPermitAndItsRoom() throws IOException {
         int size = PositionBatch.MAX_SIZE;
         PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);

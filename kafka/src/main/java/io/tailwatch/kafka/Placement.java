@@ -6,28 +6,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which tick a position counts for. It goes by the record alone and never by a clock, so that every delivery names the same tick. With no
- * memory, only a fixed hold keeps the order of uploads that overtake each other. See journal/overtaken-uploads.md.
+ * memory, only a fixed hold leaves room for uploads that others overtake. See journal/overtaken-uploads.md.
  *
  * @param holdMillis how long after its own time a position counts
  * @param carryMillis how old a position may be that Kafka got after its hold, and still count. With 0 none does.
- * @param toOldestOpenTick whether that goes to the oldest tick that was open then, and not to the running one
  */
-record Placement(long holdMillis, long carryMillis, boolean toOldestOpenTick) {
+record Placement(long holdMillis, long carryMillis) {
     static final long USUAL_HOLD = -1;
 
     /** It keeps the order of phones' uploads that are up to 5 s late. A longer one would make every place older for a few. */
     private static final long LONGEST_USUAL_HOLD_MILLIS = 4000;
-
-    /** From Kafka to the cluster. A tick that closes sooner counts as closed. */
-    private static final long SAVING_MILLIS = 150;
 
     static Placement of(Settings settings) {
         long maxAge = settings.getLong(PositionsSink.MAX_AGE_MS);
         long hold = settings.getLong(PositionsSink.HOLD_MS);
         return new Placement(
                 hold == USUAL_HOLD ? Math.min(LONGEST_USUAL_HOLD_MILLIS, 2 * maxAge / 3) : hold,
-                maxAge > 0 ? maxAge : settings.getLong(PositionsSink.CARRY_MS),
-                maxAge == 0);
+                maxAge);
     }
 
     /** Null if a position counts only for its own tick. */
@@ -47,12 +42,7 @@ record Placement(long holdMillis, long carryMillis, boolean toOldestOpenTick) {
             return held;
         }
         return Math.max(
-                held, toOldestOpenTick ? schedule.lastClosedAt(written + SAVING_MILLIS) + 1 : schedule.tickAt(written));
-    }
-
-    /** Whether its device's own fix for that tick may still come in time, and must then win. */
-    boolean yields(Position position, Schedule schedule) {
-        return toOldestOpenTick && tickOf(position, schedule) > schedule.tickAt(position.millis() + holdMillis);
+                held, schedule.tickAt(written));
     }
 
     boolean isTooOld(Position position, Schedule schedule) {

@@ -96,7 +96,7 @@ final class PositionsIntake implements Intake {
                     case PASSED_OVER -> Origin.PASSED_OVER;
                     default -> skipper.originOf(record, nanos, now - schedule.closeMillis(tick));
                 };
-                shipments.add(tick, position, origin, placement.yields(position, schedule));
+                shipments.add(tick, position, origin);
             }
         }
         return newest.values();
@@ -105,7 +105,7 @@ final class PositionsIntake implements Intake {
     private @Nullable Position read(SinkRecord record, Schedule schedule) {
         try {
             Position position = reader.read(record);
-            // Not left to the cluster, since a batch of edges has no times.
+            // The cluster would not say why.
             if (!placement.isTooOld(position, schedule)) {
                 return position;
             }

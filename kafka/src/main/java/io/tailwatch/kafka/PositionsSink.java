@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -41,22 +43,15 @@ public final class PositionsSink extends SinkConnector {
                         Importance.HIGH,
                         "Lets a position count for a tick that begins at most this long after its own time: that in which its hold"
                                 + " ends, or that of Kafka's timestamp if it is later. With 0 it counts for the tick of its own time.")
-                .define(
-                        CARRY_MS,
-                        ConfigDef.Type.LONG,
-                        0L,
-                        ConfigDef.Range.between(0, Schedule.LONGEST_MAX_AGE_MILLIS),
-                        Importance.LOW,
-                        "Lets a late position of at most this age count for the oldest tick that was open when Kafka got it. "
-                                + MAX_AGE_MS + " takes its place.")
+                .defineInternal(CARRY_MS, ConfigDef.Type.LONG, 0L, PositionsSink::refuseCarrying, Importance.LOW, "Refused.")
                 .define(
                         HOLD_MS,
                         ConfigDef.Type.LONG,
                         Placement.USUAL_HOLD,
                         ConfigDef.Range.between(Placement.USUAL_HOLD, LONGEST_HOLD_MILLIS),
                         Importance.MEDIUM,
-                        "Saves each position this long after its own time, so that those which overtake each other keep their"
-                                + " order. With -1 it is two thirds of " + MAX_AGE_MS
+                        "Saves each position this long after its own time, so that those which overtake each other all"
+                                + " count. With -1 it is two thirds of " + MAX_AGE_MS
                                 + ", and at most 4000. With 0 places are fresher.")
                 .define(
                         SKIP_BACKLOG,
@@ -64,6 +59,14 @@ public final class PositionsSink extends SinkConnector {
                         true,
                         Importance.LOW,
                         "Whether the present comes before a backlog. Each record gets its outcome either way.");
+    }
+
+    /** To overlook it would lose the late positions that it saved. */
+    private static void refuseCarrying(String name, @Nullable Object millis) {
+        if (millis != null && !millis.equals(0L)) {
+            throw new ConfigException(
+                    name, millis, "this setting is gone; set " + MAX_AGE_MS + " in its place, and LogAppendTime on the topic");
+        }
     }
 
     @Override

@@ -55,9 +55,6 @@ final class Shipments {
     /** Between the repeats of a batch that a proxy has turned away. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
 
-    /** A tick's first position of a vehicle is saved, so one that yields is sent only so long before the close. */
-    private static final long YIELDING_LEAD_MILLIS = 300;
-
     enum Origin {
         NEW,
         /** New too, but no task could have saved it. */
@@ -69,13 +66,7 @@ final class Shipments {
     }
 
     /** @param inDoubt whether an earlier batch may have saved them */
-    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt, boolean yields) {
-        boolean waitsForNewer(Schedule schedule, long nowMillis) {
-            return yields
-                    && isOpen(schedule, nowMillis)
-                    && nowMillis < schedule.closeMillis(tick) - YIELDING_LEAD_MILLIS;
-        }
-
+    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {
         boolean isOpen(Schedule schedule, long nowMillis) {
             return tick > schedule.lastClosedAt(nowMillis)
                     && tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
@@ -119,12 +110,9 @@ final class Shipments {
         this.tally = tally;
     }
 
+    /** With a greatest age the cluster needs each position's time, which only the form with coordinates has. */
     void add(long tick, Position position, Origin origin) {
-        add(tick, position, origin, false);
-    }
-
-    void add(long tick, Position position, Origin origin, boolean yields) {
-        add(new Kind(tick, position.coordinates() != null, origin, origin == Origin.OWED, yields), position);
+        add(new Kind(tick, position.coordinates() != null || maxAge != null, origin, origin == Origin.OWED), position);
     }
 
     private void add(Kind kind, Position position) {
@@ -143,7 +131,7 @@ final class Shipments {
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            if (kind.opensWithin(holdMillis, schedule, nowMillis) || kind.waitsForNewer(schedule, nowMillis)) {
+            if (kind.opensWithin(holdMillis, schedule, nowMillis)) {
                 heldCount += entry.getValue().size();
             } else if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
                 List<Position> all = newestFirst(entry.getValue());
@@ -199,9 +187,12 @@ final class Shipments {
         return client.send(batch.build(), soFar);
     }
 
-    /** With its time where that differs from its tick's, so that the cluster's status has the fixes' ages. */
     private CoordinateBatch.Fix fixOf(Position position) {
-        CoordinateBatch.Fix fix = Objects.requireNonNull(position.coordinates());
+        CoordinateBatch.Fix fix = position.coordinates();
+        if (fix == null) {
+            var onEdge = new CoordinateBatch.OnEdge(position.edge(), position.offsetDm());
+            fix = new CoordinateBatch.Fix(position.vehicle(), Double.NaN, Double.NaN, Double.NaN, Double.NaN, onEdge, position.name());
+        }
         return maxAge == null ? fix : fix.madeAt(position.millis());
     }
 
@@ -307,7 +298,9 @@ final class Shipments {
             case EARLY -> "its time is over two ticks ahead of the cluster's";
             case EXPIRED -> "its tick has left the log, so nothing tells whether an earlier attempt saved it";
             case CONFLICT -> "the device has another position in that tick";
-            case LATE -> "its tick had closed; see " + PositionsSink.MAX_AGE_MS + " and the cluster's --close-delay-ms";
+            case LATE -> maxAge == null 
+              ? "its tick had closed; see " + PositionsSink.MAX_AGE_MS + " and the cluster's --close-delay-ms"
+              : "its tick had closed, or it was out of order with the device's other positions; see " + PositionsSink.HOLD_MS + " and the cluster's --close-delay-ms";
             default -> "a fault hid for too long whether it was saved";
         };
         tally.refuse(position.record(), outcome.reason(), detail);
@@ -429,8 +422,7 @@ final class Shipments {
                                     kind.tick,
                                     kind.coordinates,
                                     kind.origin,
-                                    inDoubt || outcome == Outcome.UNKNOWN,
-                                    kind.yields),
+                                    inDoubt || outcome == Outcome.UNKNOWN),
                             open.get(i));
                 } else {
                     indexes[left.size()] = indexes[i];

@@ -1,6 +1,7 @@
 package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Schedule;
 import java.util.ArrayList;
@@ -67,22 +68,14 @@ class PlacementTest {
 
     @Test
     void theUsualHoldFollowsTheGreatestAgeUpToFourSeconds() {
-        assertThat(placement(Map.of())).isEqualTo(new Placement(0, 0, true));
-        assertThat(placement(Map.of(PositionsSink.MAX_AGE_MS, "1500"))).isEqualTo(new Placement(1000, 1500, false));
-        assertThat(placement(Map.of(PositionsSink.MAX_AGE_MS, "60000"))).isEqualTo(new Placement(4000, 60_000, false));
-        assertThat(placement(Map.of(PositionsSink.CARRY_MS, "6000"))).isEqualTo(new Placement(0, 6000, true));
+        assertThat(placement(Map.of())).isEqualTo(new Placement(0, 0));
+        assertThat(placement(Map.of(PositionsSink.MAX_AGE_MS, "1500"))).isEqualTo(new Placement(1000, 1500));
+        assertThat(placement(Map.of(PositionsSink.MAX_AGE_MS, "60000"))).isEqualTo(new Placement(4000, 60_000));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {500, 2000})
-    void carryingMovesOnlyLatePositionsAndOnlyToTheOldestOpenTick(int closeDelayMillis) {
-        Schedule schedule = new Schedule(false, 1000, closeDelayMillis);
-        Placement placement = placement(Map.of(PositionsSink.CARRY_MS, "5000"));
-        long close = schedule.closeMillis(100);
-        assertThat(placement.tickOf(position(100_400, close - 250), schedule)).isEqualTo(100);
-        assertThat(placement.tickOf(position(100_400, close + 250), schedule)).isEqualTo(101);
-        assertThat(placement.tickOf(position(100_400, close + 1250), schedule)).isEqualTo(102);
-        assertThat(placement.yields(position(100_400, close - 250), schedule)).isFalse();
-        assertThat(placement.yields(position(100_400, close + 250), schedule)).isTrue();
+    @Test
+    void theOldSettingForLatePositionsIsRefusedWithItsSuccessorsName() {
+        assertThatThrownBy(() -> placement(Map.of(PositionsSink.CARRY_MS, "6000")))
+                .hasMessageContainingAll(PositionsSink.CARRY_MS, PositionsSink.MAX_AGE_MS);
     }
 }

@@ -83,14 +83,12 @@ class PositionsIntakeTest {
     }
 
     @Test
-    void carryingSavesATimelyPositionInItsOwnTickAndALateOneInTheOldestOpen() throws InterruptedException {
-        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "6000"))) {
-            write(worker, 1, OLDEST_OPEN);
-            write(worker, 2, OLDEST_OPEN - 3);
-            write(worker, 3, OLDEST_OPEN - 7);
+    void withAGreatestAgeAPositionOnAnEdgeTakesItsTimeToTheCluster() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of(PositionsSink.MAX_AGE_MS, "6000", PositionsSink.HOLD_MS, "0"))) {
+            write(worker, 1, OLDEST_OPEN - 3);
             worker.drain();
-            assertThat(cluster.saved).containsExactlyInAnyOrder(List.of(1L, OLDEST_OPEN), List.of(2L, OLDEST_OPEN));
-            assertThat(worker.refusals).isEqualTo(Map.of("3", "late"));
+            assertThat(cluster.times).containsOnly((OLDEST_OPEN - 3) * 1000);
+            assertThat(cluster.batches).allMatch(batch -> batch.edgeIds()[0] == 3 && batch.offsetsDm()[0] == 10);
         }
     }
 

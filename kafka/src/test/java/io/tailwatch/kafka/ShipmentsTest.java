@@ -46,33 +46,6 @@ class ShipmentsTest {
         }
     }
 
-    @Test
-    @Timeout(120)
-    void aPositionThatYieldsGoesAfterItsTicksOwnFixAndBeforeTheClose() throws Exception {
-        try (StubCluster cluster = new StubCluster(1000, 500)) {
-            cluster.clock = () -> 10_500;
-            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
-            try (TailwatchClient client = settings.newClient();
-                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
-                Shipments shipments = new Shipments(client, tally, null);
-                long close = Schedule.WALL.closeMillis(10);
-                shipments.add(10, new Position(Records.of("{}"), null, 1, 9000, null, 3, 0), Origin.NEW, true);
-                shipments.send(Schedule.WALL, close - 900);
-                shipments.add(10, new Position(Records.of("{}"), null, 1, 10_000, null, 4, 0), Origin.NEW, false);
-                shipments.send(Schedule.WALL, close - 400);
-                settleUntil(shipments, () -> tally.of("saved") > 0);
-                assertThat(cluster.batches)
-                        .extracting(batch -> batch.edgeIds()[0])
-                        .containsOnly(4);
-
-                shipments.send(Schedule.WALL, close - 250);
-                settleUntil(shipments, () -> shipments.unsettled().findAny().isEmpty());
-                assertThat(cluster.batches)
-                        .extracting(batch -> batch.edgeIds()[0])
-                        .contains(3);
-            }
-        }
-    }
 
     @Test
     @Timeout(120)

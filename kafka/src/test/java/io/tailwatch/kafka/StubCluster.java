@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.kafka.StubQueries.Reply;
@@ -44,6 +45,9 @@ final class StubCluster implements AutoCloseable {
 
     /** Each batch, as it came. */
     final Queue<PositionBatch> batches = new ConcurrentLinkedQueue<>();
+
+    /** Of each position that came with its own. */
+    final Queue<Long> times = new ConcurrentLinkedQueue<>();
 
     /** How many requests but for the status the proxy has answered itself. */
     final AtomicInteger turnedAway = new AtomicInteger();
@@ -117,7 +121,25 @@ final class StubCluster implements AutoCloseable {
         }
     }
 
-    private static PositionBatch decode(HttpExchange exchange, byte[] body) {
+    private PositionBatch decodeJson(JsonNode body) {
+        var batch = new PositionBatch.Builder(body.path("tick").asLong());
+        for (JsonNode position : body.path("positions")) {
+            batch.add(
+                    position.path("vehicle").asLong(),
+                    position.path("vehicle_name").textValue(),
+                    position.path("edge").asInt(),
+                    (int) Math.round(10 * position.path("offset_m").asDouble()));
+            if (body.has("max_age_ms") && position.has("time")) {
+                times.add(position.path("time").asLong());
+            }
+        }
+        return batch.build();
+    }
+
+    private PositionBatch decode(HttpExchange exchange, byte[] body) {
+        if ("application/json".equals(exchange.getRequestHeaders().getFirst("Content-Type"))) {
+            return decodeJson(Json.read(body, JsonNode.class));
+        }
         return PositionBatchCodec.NAMED_MEDIA_TYPE.equals(
                         exchange.getRequestHeaders().getFirst("Content-Type"))
                 ? PositionBatchCodec.decodeNamed(body)

@@ -58,7 +58,11 @@ public interface PositionLog {
      */
     record TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names, long[] stamps) {
         public TickPositions(long[] vehicles, long[] points) {
-            this(vehicles, points, false, VehicleNames.NONE, Stamp.NO_STAMPS);
+            this(vehicles, points, false, VehicleNames.NONE);
+        }
+
+        public TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names) {
+            this(vehicles, points, leapt, names, Stamp.NO_STAMPS);
         }
 
         /** Of several shards. It is leapt only if none was running. */

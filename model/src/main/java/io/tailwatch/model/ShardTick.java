@@ -6,8 +6,13 @@ import java.util.List;
  * What a shard's log has for a tick. One without positions to give stands for every tick since the one before it.
  *
  * @param batches none is empty, or larger than a cluster takes
+ * @param times for each batch, the Unix milliseconds at which its fixes were made, with 0 where that is unknown. Empty if none is known.
  */
-public record ShardTick(long tick, Mark mark, List<PositionBatch> batches) {
+public record ShardTick(long tick, Mark mark, List<PositionBatch> batches, List<long[]> times) {
+    public ShardTick(long tick, Mark mark, List<PositionBatch> batches) {
+        this(tick, mark, batches, List.of());
+    }
+
     public enum Mark {
         WHOLE,
         /** Whole, but the shard was not running then. If its disks were rolled back, the tick once had more. */

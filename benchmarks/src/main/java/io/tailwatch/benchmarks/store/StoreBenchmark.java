@@ -15,6 +15,7 @@ import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.paths.store.LoggedNames;
 import io.tailwatch.paths.store.NumberedVehicles;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulator.Scenario;
@@ -133,7 +134,7 @@ public final class StoreBenchmark {
                         "number (leader)",
                         () -> numbered[0] =
                                 Objects.requireNonNull(table.number(part.tick(), part.vehicles(), count, numbers)));
-                time("store", () -> table.store(part.tick(), numbered[0], part.points(), LoggedNames.NONE, outcomes));
+                time("store", () -> table.store(part.tick(), numbered[0], part.points(), LoggedNames.NONE, Stamp.NO_STAMPS, outcomes));
             }
         }
         time("offload", () -> Stream.of(tables).forEach(PositionTable::offload));

@@ -31,6 +31,7 @@ public final class ShardReader implements AutoCloseable {
     private final int shard;
     private final long untilTick;
     private boolean takesParts;
+    private boolean takesTimes;
     private volatile long nextTick;
     private volatile @Nullable Open open;
 
@@ -61,6 +62,12 @@ public final class ShardReader implements AutoCloseable {
         takesParts = true;
     }
 
+    /** Asks for the fixes' times, which release 0.7.0 does not have. */
+    public ShardReader withTimes() {
+        takesTimes = true;
+        return this;
+    }
+
     /** The first tick that the next read gives, or stands for. */
     public long nextTick() {
         return nextTick;
@@ -78,8 +85,8 @@ public final class ShardReader implements AutoCloseable {
     public URI connect(Duration extraPatience) throws ServersFailed, InterruptedException {
         Open stream = open;
         if (stream == null) {
-            Request request = Request.get(
-                    path(), LONGEST_DELAY.plusMillis(cluster.tickMs()).plus(extraPatience));
+            Request request = new Request(
+                    path(), takesTimes ? ShardTickCodec.TIMED_MEDIA_TYPE : "*/*", null, LONGEST_DELAY.plusMillis(cluster.tickMs()).plus(extraPatience));
             stream = race.among(servers, server -> openAt(server, request), late -> late.reply.abandon())
                     .answer();
             open = stream;

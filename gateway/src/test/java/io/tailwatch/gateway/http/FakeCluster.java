@@ -16,6 +16,7 @@ import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.region.results.TickResults;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
+    public volatile long[] lastStamps = {};
     public volatile long noRoomFor = -1;
 
     public record Collect(long tick, int queries) {}
@@ -161,9 +163,6 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         gathering.end();
     }
 
-    /** Those of the last batch that was saved. */
-    public volatile long[] lastStamps = {};
-
     @Override
     public boolean isStarting() {
         return starting;
@@ -173,16 +172,18 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
         senders.add(sender);
         lastStamps = stamps;
-        return disk.thenApply(_ -> store(tick, vehicles, points, names));
+        return disk.thenApply(_ -> store(tick, vehicles, points, names, stamps));
     }
 
-    private synchronized byte[] store(long tick, long[] vehicles, long[] points, VehicleNames names) {
+    private synchronized byte[] store(long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
         byte[] outcomes = new byte[points.length];
         for (int i = 0; i < points.length; i++) {
             if (points[i] == Point.NONE) {
                 outcomes[i] = Outcome.INVALID.code();
             } else if (!schedule.manual() && tick > schedule.tickAt(now) + 2) {
                 outcomes[i] = Outcome.EARLY.code();
+            } else if (stamps.length > 0 && Stamp.kind(stamps[i]) == Stamp.Kind.TOO_OLD) {
+                outcomes[i] = Outcome.LATE.code();
             } else if (vehicles[i] == noRoomFor) {
                 outcomes[i] = Overload.NO_MEMORY.code();
             } else if (isHeldByAnother(vehicles[i], names.name(i))) {

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 /**
  * What this server has under way for one generation of a shard while it leads it. On its loop only, unless a method says otherwise.
  *
- * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
+ * <p>Positions for an open tick go into an entry. Those for a closed tick do only if they bring a name: they are looked up once the seal is
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
  * nothing from the disks, the followers or the open ticks.
  *
@@ -42,7 +42,7 @@ import java.util.function.Supplier;
  */
 public final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
-    private record Offer(long sender, PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
+    private record Offer(long sender, PackedPositions batch, boolean timely, long sinceNanos, CompletableFuture<Outcomes> outcomes) {}
 
     /** What becomes of an offer. */
     private enum Verdict {
@@ -50,6 +50,8 @@ public final class ShardLeader {
         STORE,
         /** Its tick is closed, so it only learns what is saved. */
         LOOK_UP,
+        /** Its fixes' times must be compared with those of earlier ticks, which are still being copied here. */
+        AWAIT_COPIES,
         /** Its tick is another generation's, or is not this sender's to fill. */
         NOT_HERE,
         NO_DISK
@@ -60,6 +62,9 @@ public final class ShardLeader {
 
     /** Numbering, writing and applying so many positions takes a few milliseconds. */
     private static final int BACKLOG_POSITIONS = 20_000;
+
+    /** A gateway waits longer than this for its reply, and holds the request's memory meanwhile. */
+    private static final long LONGEST_WAIT_NANOS = Rounds.PATIENCE.toNanos() * 3 / 2;
 
     private final int group;
     private final LogParts parts;
@@ -130,7 +135,7 @@ public final class ShardLeader {
         for (PackedPositions batch : request.batches()) {
             outcomes.add(new CompletableFuture<>());
             offers.add(
-                    new Offer(request.sender(), batch, request.timely(), outcomes.getLast()),
+                    new Offer(request.sender(), batch, request.timely(), parts.nanos(), outcomes.getLast()),
                     rounds.proposeByMillis(batch.tick(), now),
                     now);
         }
@@ -197,13 +202,19 @@ public final class ShardLeader {
         PositionTable table = machine.table();
         boolean noDisk = disks.mustRefuse(group);
         var tooLate = new ArrayList<Offer>();
+        var waiting = new ArrayList<Offer>();
         for (Offer offer : offered) {
             switch (judge(offer, lease, closed, table.sealed(), noDisk)) {
                 case STORE -> spend(entries, offer, () -> disclosed(offer, table, admit(offer.sender, offer.batch, table)));
                 case LOOK_UP -> tooLate.add(offer);
+                case AWAIT_COPIES -> waiting.add(offer);
                 case NOT_HERE -> offer.outcomes.complete(Outcomes.NOT_PROPOSED);
                 case NO_DISK -> offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             }
+        }
+        if (!waiting.isEmpty()) {
+            long now = parts.liveness().nowMillis();
+            offers.putBack(waiting, now + Rounds.POLL.toMillis(), now);
         }
         if (sealing) {
             seal(sealThrough, lease, table);
@@ -227,7 +238,15 @@ public final class ShardLeader {
         if (leased && lease.tenure().owns(tick) == (offer.sender == PositionLog.COPIER)) {
             return Verdict.NOT_HERE;
         }
+        if (leased && offer.batch.hasStamps() && offer.sender != PositionLog.COPIER && awaitsCopies(lease)) {
+            return parts.nanos() - offer.sinceNanos < LONGEST_WAIT_NANOS ? Verdict.AWAIT_COPIES : Verdict.NOT_HERE;
+        }
         return noDisk ? Verdict.NO_DISK : Verdict.STORE;
+    }
+
+    /** From the layout or the cluster before. Until then none of the shard's own ticks is sealed. */
+    private boolean awaitsCopies(Lease lease) {
+        return lease.tenure().copies() || whole(Long.MAX_VALUE, lease) < Long.MAX_VALUE;
     }
 
     /** The entry takes what is pending along. */
@@ -397,7 +416,29 @@ public final class ShardLeader {
                 lookups,
                 offer,
                 () -> disclosed(
-                        offer, table, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
+                        offer, table, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))
+                    .thenCompose(found -> withNames(offer, table, found))));
+    }
+
+    /** A position that was saved by number may come again under its name. Only an entry can save that. */
+    private CompletableFuture<Outcomes> withNames(Offer offer, PositionTable table, Outcomes found) {
+        if (!offer.batch.hasNames() || !found.any(code -> code == PositionTable.REPEATED)) {
+            return CompletableFuture.completedFuture(found);
+        }
+        Save repeats = Save.unpack(offer.batch);
+        int[] unnamed = table.unsavedNames(repeats.tick(), repeats.vehicles(), repeats.names()).stream()
+                .filter(i -> found.outcome(i) == PositionTable.REPEATED)
+                .toArray();
+        if (unnamed.length == 0) {
+            return CompletableFuture.completedFuture(found);
+        }
+        CompletableFuture<Outcomes> named = disks.mustRefuse(group)
+                ? CompletableFuture.completedFuture(Outcomes.all(Overload.NO_DISK.code()))
+                : admission.admit(offer.sender, repeats.pack(unnamed), false, table, few -> add(few, table));
+        if (!pending.isEmpty()) {
+            propose(sealed, table);
+        }
+        return named.thenApply(own -> own.spread(unnamed, found.forEachOf(repeats.count())));
     }
 
     /** A sealed tick never changes, so storing in it only finds the outcomes. */

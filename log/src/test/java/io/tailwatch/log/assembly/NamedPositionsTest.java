@@ -61,6 +61,21 @@ class NamedPositionsTest {
     }
 
     @Test
+    void aPositionThatWasSavedByNumberGetsItsNameFromARepeatAfterTheClose() {
+        var cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
+        long tick = cluster.tick();
+        assertThat(cluster.await(save(cluster.log(0), tick, Long.toString(NUMBER)))).containsExactly(ACCEPTED);
+        cluster.advance(3000);
+
+        assertThat(cluster.await(save(cluster.log(1), tick, FIRST, SECOND, "van")))
+                .containsExactly(ACCEPTED, NAME_TAKEN, Outcome.LATE.code());
+
+        cluster.elect(0, 1);
+        cluster.advance(3000);
+        assertThat(cluster.await(cluster.log(2).readTick(0, tick, tick)).names().name(0)).isEqualTo(FIRST);
+    }
+
+    @Test
     void eachGenerationAnswersForItsOwnTicks() {
         var cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
         long last = SimulatedLog.FIRST_TICK + 1;

@@ -19,6 +19,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.testkit.Clashes;
 import io.tailwatch.transport.Topic;
+import io.tailwatch.paths.store.Stamp;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +100,21 @@ class ReshardedLogTest {
         assertThat(cluster.await(gateway.names(shard, CUT_AT, new long[] {Clashes.ONE.number()}))
                         .fromTick())
                 .isEqualTo(CUT_AT);
+    }
+
+    @Test
+    void theNewShardsJudgeAFixByTheOldOnesLastTickThoughItComesBeforeThat() {
+        driveThrough(CUT_AT - 1);
+        long made = cluster.time.wall().millis();
+        var newest = FixOrderTest.send(gateway, CUT_AT - 1, made, 1, Stamp.Kind.FOR_ITS_TICK);
+        var overtaken = FixOrderTest.send(gateway, CUT_AT, made - 1, 2, Stamp.Kind.FOR_ITS_TICK);
+
+        assertThat(cluster.await(newest)).containsExactly(ACCEPTED);
+        assertThat(cluster.await(overtaken)).containsExactly(PositionLog.OLDER_THAN_EARLIER);
+        assertThat(cluster.await(FixOrderTest.send(gateway, CUT_AT, made + 1, 3, Stamp.Kind.FOR_ITS_TICK)))
+                .containsExactly(ACCEPTED);
+        assertThat(cluster.await(FixOrderTest.send(gateway, CUT_AT + 1, made, 1, Stamp.Kind.FOR_ANY_TICK)))
+                .containsExactly(ACCEPTED);
     }
 
     @Test

@@ -86,7 +86,7 @@ class ReplicaNamesTest {
             if (stored != null && stored != point) {
                 return Outcome.CONFLICT.code();
             }
-            if (name != null && tick > sealed) {
+            if (name != null && (tick > sealed || stored != null)) {
                 Held before = names.put(vehicle, new Held(name, Math.max(tick, held == null ? 0 : held.lastTick)));
                 handedOn += before != null && !before.name.equals(name) ? 1 : 0;
             }
@@ -276,6 +276,22 @@ class ReplicaNamesTest {
 
         assertThat(restored.table().positions(Clashes.ONE.number(), 0)).isEmpty();
         assertThat(save(restored, 300, 301, Clashes.ONE.second())).isEqualTo(Outcome.ACCEPTED.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, Entry.FORMAT})
+    void aRepeatNamesAClosedTicksPositionUnlessItsEntryIsOfAnOlderFormat(int format) {
+        ShardMachine machine = machine();
+        long[] van = {Names.number("van")};
+        append(machine, new Entry(START - 1, false, -1, List.of(PackedPositions.pack(START, van, new long[] {HERE}, 1))));
+        var named = PackedPositions.pack(START, van, new long[] {HERE}, 1, VehicleNames.of("van"));
+        byte[] entry = new Entry(START, false, -1, List.of(named)).write();
+        entry[0] = (byte) format;
+
+        log.add(entry);
+        apply(machine, log.size());
+
+        assertThat(machine.table().holders(START, van).names().name(0)).isEqualTo(format == 4 ? null : "van");
     }
 
     @Test

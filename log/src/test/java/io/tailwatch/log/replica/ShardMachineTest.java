@@ -190,9 +190,9 @@ class ShardMachineTest {
                 .hasMessageContaining("differently");
     }
 
-    /** The files hold what c7d8627 (format 1) and 55da99f (format 2) wrote, and the positions that they then had. */
+    /** The files hold what c7d8627 (format 1), 55da99f (format 2) and d8e8f43 (format 4) wrote, and the positions that they then had. */
     @ParameterizedTest
-    @ValueSource(strings = {"1-wall", "1-manual", "2-wall", "2-manual"})
+    @ValueSource(strings = {"1-wall", "1-manual", "2-wall", "2-manual", "4-wall", "4-manual"})
     void opensAnEarlierReleasesShardAndCarriesOn(String name) throws IOException {
         ClusterConfig config = config(name.endsWith("wall") ? Schedule.WALL : Schedule.MANUAL);
         List<String[]> lines = Files.readAllLines(Path.of("src/test/resources/log/shard-" + name + ".txt")).stream()

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,10 +22,16 @@ import java.util.stream.IntStream;
  *
  * <p>If names were asked for, these frames come before the batches that need them: {@code int64 tick, uint32 0xFFFFFFFB,
  * uint32 count}, and then for each name {@code uint64 vehicle, uint16 bytes} and the UTF-8.
+ *
+ * <p>In {@link #TIMED_MEDIA_TYPE format 2}, a tick whose fixes have times begins with a frame for each of its batches: {@code int64 tick,
+ * uint32 0xFFFFFFFA, uint32 count, int64 base}, and for each position an {@code int32}: its Unix milliseconds less the base, or 0 for none.
  */
 public final class ShardTickCodec {
     /** Of the stream, and of the {@link LogDescription} that leads to it. */
     public static final int FORMAT = 1;
+
+    /** A reader that accepts this gets format 2. Release 0.7.0 overlooks the header, and its format is the same without times. */
+    public static final String TIMED_MEDIA_TYPE = "application/vnd.tailwatch.shard-ticks.v2";
 
     private static final int FRAME_BYTES = PositionBatchCodec.HEADER_BYTES;
 
@@ -32,6 +39,7 @@ public final class ShardTickCodec {
     public static final int NAME_TICKS = 16;
 
     private static final int NAMES = 0xFFFFFFFB;
+    private static final int TIMES = 0xFFFFFFFA;
 
     private final DataInputStream in;
     private final NamesByNumber known = new NamesByNumber();
@@ -93,6 +101,20 @@ public final class ShardTickCodec {
         return bytes;
     }
 
+    /** The frames that give a tick's fix times, which lie within days of each other. */
+    public static byte[] encodeTimes(long tick, long[] millis) {
+        int frames = (millis.length + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
+        long base = Arrays.stream(millis).filter(each -> each != 0).min().orElse(1) - 1;
+        ByteBuffer out = littleEndian((FRAME_BYTES + Integer.BYTES + Long.BYTES) * frames + Integer.BYTES * millis.length);
+        for (int i = 0; i < millis.length; i++) {
+            if (i % PositionBatch.MAX_SIZE == 0) {
+                out.putLong(tick).putInt(TIMES).putInt(Math.min(PositionBatch.MAX_SIZE, millis.length - i)).putLong(base);
+            }
+            out.putInt(millis[i] == 0 ? 0 : Math.toIntExact(millis[i] - base));
+        }
+        return out.array();
+    }
+
     private static ByteBuffer batches(long tick, int count, Positions positions, int spareBytes) {
         int batches = (count + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
         ByteBuffer out = littleEndian(FRAME_BYTES * batches + PositionBatchCodec.RECORD_BYTES * count + spareBytes);
@@ -109,6 +131,7 @@ public final class ShardTickCodec {
     /** Fails at the stream's end too, and unless what comes is about that tick. */
     public ShardTick read(long expectedTick) throws IOException {
         List<PositionBatch> batches = new ArrayList<>();
+        List<long[]> times = new ArrayList<>();
         if (knownRun != expectedTick / NAME_TICKS) {
             knownRun = expectedTick / NAME_TICKS;
             known.clear();
@@ -125,12 +148,17 @@ public final class ShardTickCodec {
                 readNames();
                 continue;
             }
+            if (tick == expectedTick && count == TIMES) {
+                times.add(readTimes());
+                continue;
+            }
             for (Mark mark : Mark.values()) {
                 boolean fits = (mark.isWhole() || mark == Mark.PART)
                         ? tick == expectedTick
                         : tick >= expectedTick && batches.isEmpty();
                 if (count == codeOf(mark) && fits) {
-                    return new ShardTick(tick, mark, batches);
+                    checkTimes(times, batches);
+                    return new ShardTick(tick, mark, batches, times);
                 }
             }
             throw new IOException(
@@ -138,11 +166,33 @@ public final class ShardTickCodec {
         }
     }
 
-    private void readNames() throws IOException {
+    private int readCount(String ofWhat) throws IOException {
         int count = fill(Integer.BYTES).getInt();
         if (count <= 0 || count > PositionBatch.MAX_SIZE) {
-            throw new IOException("it sent a frame of " + Integer.toUnsignedString(count) + " names");
+            throw new IOException("it sent a frame of " + Integer.toUnsignedString(count) + " " + ofWhat);
         }
+        return count;
+    }
+
+    private long[] readTimes() throws IOException {
+        long[] millis = new long[readCount("times")];
+        long base = fill(Long.BYTES + Integer.BYTES * millis.length).getLong();
+        for (int i = 0; i < millis.length; i++) {
+            int excess = buffer.getInt();
+            millis[i] = excess == 0 ? 0 : base + excess;
+        }
+        return millis;
+    }
+
+    private static void checkTimes(List<long[]> times, List<PositionBatch> batches) throws IOException {
+        if (!times.isEmpty()
+                && !times.stream().map(own -> own.length).toList().equals(batches.stream().map(PositionBatch::size).toList())) {
+            throw new IOException("it sent times that do not match its batches");
+        }
+    }
+
+    private void readNames() throws IOException {
+        int count = readCount("names");
         for (int i = 0; i < count; i++) {
             long vehicle = fill(Long.BYTES + Short.BYTES).getLong();
             int length = buffer.getShort();

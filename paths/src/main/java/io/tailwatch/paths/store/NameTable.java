@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -199,7 +200,7 @@ final class NameTable {
         boolean held = isHeld(slot);
         byte outcome;
         if ((held && !arena.areEqual(holders[slot], name))
-                || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], name))) {
+                || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], arena.text(name)))) {
             refuse(vehicles.vehicles()[slot], arena.text(name), logIndex);
             outcome = PositionTable.NAME_TAKEN;
         } else {
@@ -215,6 +216,27 @@ final class NameTable {
             hold(slot, name, tick, sealed);
         }
         return outcome;
+    }
+
+    /** See {@link PositionTable#nameRepeats}. */
+    void nameRepeats(long tick, long sealed, VehicleSlots vehicles, int[] slots, VehicleNames names, byte[] outcomes) {
+        reach(vehicles.limit());
+        for (int i = 0; i < slots.length; i++) {
+            int slot = slots[i];
+            if (slot == VehicleSlots.ABSENT || !names.has(i)) {
+                continue;
+            }
+            long vehicle = vehicles.vehicles()[slot];
+            String name = Objects.requireNonNull(names.name(i));
+            if (isHeldByAnother(slot, names, i) || wasRefused(vehicle, name)) {
+                refuse(vehicle, name, logIndex);
+                outcomes[i] = PositionTable.NAME_TAKEN;
+            } else if (outcomes[i] == PositionTable.REPEATED && isHeld(slot)) {
+                renew(slot, tick);
+            } else if (outcomes[i] == PositionTable.REPEATED) {
+                hold(slot, arena.add(names, i), tick, sealed);
+            }
+        }
     }
 
     private void renew(long tick, int[] slots, int from, int to, byte[] outcomes) {
@@ -265,9 +287,9 @@ final class NameTable {
      * Whether this entry is being replayed, and it or a later one refused the name. Then another name held the number after
      * this entry, so whatever this one had saved until then has expired, and refusing it all changes nothing.
      */
-    private boolean wasRefused(long vehicle, int name) {
+    private boolean wasRefused(long vehicle, String name) {
         Map<String, Long> ofNumber = refusals.get(vehicle);
-        return ofNumber != null && ofNumber.getOrDefault(arena.text(name), -1L) >= logIndex;
+        return ofNumber != null && ofNumber.getOrDefault(name, -1L) >= logIndex;
     }
 
     void noteStray(long vehicle, long tick) {

@@ -168,8 +168,8 @@ class PositionTableTest {
             // As the first of these ticks expires, unused slots are freed, and the second takes them.
             fill(restored, Math.max(5, tick), 100 * tick, (int) tick);
             var vehicles = Objects.requireNonNull(leader.number(tick, new long[] {7}, 1, new long[1]));
-            leader.store(tick, vehicles, new long[] {pointOf(7)}, LoggedNames.NONE, new byte[1]);
-            restored.store(tick, vehicles, new long[] {pointOf(7)}, LoggedNames.NONE, new byte[1]);
+            leader.store(tick, vehicles, new long[] {pointOf(7)}, LoggedNames.NONE, Stamp.NO_STAMPS, new byte[1]);
+            restored.store(tick, vehicles, new long[] {pointOf(7)}, LoggedNames.NONE, Stamp.NO_STAMPS, new byte[1]);
         }
         assertThat(saved(restored, 7)).isEqualTo(Map.of(6L, pointOf(7)));
     }

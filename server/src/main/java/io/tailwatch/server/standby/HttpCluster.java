@@ -143,7 +143,7 @@ public final class HttpCluster implements OtherCluster {
         return new HttpShardReader(
                 clusterTrust,
                 cluster,
-                new ShardReader(clusterTrust, RACE, cluster, order, shard, fromTick, Query.FOREVER));
+                new ShardReader(clusterTrust, RACE, cluster, order, shard, fromTick, Query.FOREVER).withTimes());
     }
 
     private List<URI> servers() {

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import io.tailwatch.paths.store.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one shard of the other cluster in this one's log, tick by tick. Any number may do the same work. On its loop. */
@@ -25,7 +27,7 @@ final class ShardCopier {
     /** Each tick in the range is saved here, but for some up to {@code lostThrough}. Of those, {@code offMapTick} is the newest to have a road that this graph lacks. */
     record Progress(String source, int shard, long from, long through, long lostThrough, long offMapTick) {}
 
-    private record Batch(long[] vehicles, long[] points, VehicleNames names, boolean leavesTheMap) {}
+    private record Batch(long[] vehicles, long[] points, VehicleNames names, long[] stamps, boolean leavesTheMap) {}
 
     /** Outlasts an election or a restart. A tick that is given up costs two windows of results. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -92,9 +94,9 @@ final class ShardCopier {
 
     private void take(ShardTick read) {
         if (read.mark().isWhole()) {
-            List<CompletableFuture<Batch>> placed = read.batches().stream()
-                    .map(batch -> CompletableFuture.supplyAsync(
-                            () -> place(batch), parts.platform().workers(Priority.SAVING)))
+            List<CompletableFuture<Batch>> placed = IntStream.range(0, read.batches().size())
+                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                            () -> place(read, index), parts.platform().workers(Priority.SAVING)))
                     .toList();
             loop.then(Futures.all(placed), batches -> {
                 Tenure.Copy copy = parts.tenure().copy();
@@ -111,7 +113,8 @@ final class ShardCopier {
     }
 
     /** On a worker. A position past the end of an edge that has got shorter is put at that end. */
-    private Batch place(PositionBatch batch) {
+    private Batch place(ShardTick read, int index) {
+        PositionBatch batch = read.batches().get(index);
         RoadGraph graph = parts.graph();
         long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
         boolean leavesTheMap = false;
@@ -123,7 +126,8 @@ final class ShardCopier {
             }
         }
         onPlaced.accept(points);
-        return new Batch(batch.vehicles(), points, VehicleNames.of(batch.names()), leavesTheMap);
+        long[] stamps = read.times().isEmpty() ? Stamp.NO_STAMPS : Stamp.ofCopies(read.times().get(index));
+        return new Batch(batch.vehicles(), points, VehicleNames.of(batch.names()), stamps, leavesTheMap);
     }
 
     private void save(long tick, List<Batch> batches) {
@@ -148,7 +152,7 @@ final class ShardCopier {
     /** Gives what is left to save, if anything is. It never fails. */
     private CompletableFuture<List<Batch>> save(long tick, Batch batch) {
         return parts.log()
-                .save(PositionLog.COPIER, tick, batch.vehicles(), batch.points(), batch.names())
+                .save(PositionLog.COPIER, tick, batch.vehicles(), batch.points(), batch.names(), batch.stamps())
                 .thenApplyAsync(
                         outcomes -> unsaved(batch, outcomes), parts.platform().workers(Priority.SAVING))
                 .exceptionally(_ -> List.of(batch));
@@ -167,7 +171,7 @@ final class ShardCopier {
         }
         return left == null
                 ? List.of()
-                : List.of(new Batch(batch.vehicles(), left, batch.names(), batch.leavesTheMap()));
+                : List.of(new Batch(batch.vehicles(), left, batch.names(), batch.stamps(), batch.leavesTheMap()));
     }
 
     /** A standby that gives a tick up only puts the switch off. A successor would lose it, so it waits while it has a place for it. */

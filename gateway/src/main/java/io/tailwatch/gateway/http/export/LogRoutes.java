@@ -20,6 +20,9 @@ import io.tailwatch.transport.Origin;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import io.tailwatch.paths.store.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -101,6 +104,7 @@ public final class LogRoutes {
         private final int shard;
         private final long until;
         private final String tenureName;
+        private final boolean takesTimes;
         private long tick;
 
         OneShard(RoutingContext request, int shard) {
@@ -108,6 +112,7 @@ public final class LogRoutes {
             this.shard = shard;
             tick = ExportRoutes.from(request);
             until = ExportRoutes.until(request);
+            takesTimes = ShardTickCodec.TIMED_MEDIA_TYPE.equals(request.request().getHeader("Accept"));
             Tenure tenure = knownTenure();
             if (tenure.knownFrom() == TickClock.NEVER) {
                 throw new Refusal(503, "this cluster has no ticks yet");
@@ -169,10 +174,18 @@ public final class LogRoutes {
                 nameAllAfter(read);
             }
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> withNames(
-                            read, saved, ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark)),
+                    () -> withTimes(read, saved, withNames(
+                            read, saved, ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark))),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
+        }
+
+        private byte[] withTimes(long read, TickPositions saved, byte[] rest) {
+            if (!takesTimes || saved.stamps().length == 0) {
+                return rest;
+            }
+            byte[] times = ShardTickCodec.encodeTimes(read, Arrays.stream(saved.stamps()).map(Stamp::millis).toArray());
+            return ByteBuffer.allocate(times.length + rest.length).put(times).put(rest).array();
         }
 
         private void sendPartOrSkip(Throwable failure) {

@@ -8,6 +8,7 @@ import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.store.Stamp;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -98,12 +99,40 @@ class LatestPlacesTest {
     }
 
     @Test
-    void aRepeatWithNoTickIsANewReport() {
+    void theLatestFixCountsAgainInTheNextTick() {
         post(api, "'max_age_ms':6000", "'time':1799999998");
         api.cluster.now = TICK * 1000 + 1000;
 
         post(api, "'max_age_ms':6000,'tick':null", "'time':1799999998")
                 .assertJson("{'tick':1800000001,'accepted':1,'rejected':[]}");
+    }
+
+    @Test
+    void theLogGetsEachTimeAndWhetherItsFixMayBeInAnotherTick() {
+        String times = "'time':1799999996250; 'time':null; 'time':1799999998500; 'time':1799999990000; 'time':1799990000000";
+        long older = 1_799_999_996_250L;
+        long newer = 1_799_999_998_500L;
+
+        post(api, "'max_age_ms':6000", times);
+        assertThat(api.cluster.lastStamps)
+                .containsExactly(
+                        Stamp.of(newer, Stamp.Kind.FOR_ANY_TICK),
+                        Stamp.NONE,
+                        Stamp.of(older, Stamp.Kind.FOR_ANY_TICK),
+                        Stamp.of(1_799_999_990_000L, Stamp.Kind.TOO_OLD),
+                        Stamp.NONE);
+
+        post(api, "'max_age_ms':6000,'tick':" + TICK, times);
+        assertThat(api.cluster.lastStamps)
+                .containsExactly(
+                        Stamp.of(newer, Stamp.Kind.FOR_ITS_TICK),
+                        Stamp.NONE,
+                        Stamp.of(older, Stamp.Kind.FOR_ITS_TICK),
+                        Stamp.NONE,
+                        Stamp.NONE);
+
+        post(api, "'tick':" + TICK, "'time':" + TICK);
+        assertThat(api.cluster.lastStamps).isEmpty();
     }
 
     @Test
