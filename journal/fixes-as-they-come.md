@@ -40,7 +40,7 @@ An overtaken fix can count only in a tick before its successor's, so the success
 `TickChooser` does the last, but must learn each vehicle's period, and how late its overtaken fixes come. A vehicle that has had none waits for nothing. With the simulator's phones it counts **96.2% at 3.9 s**, and 100% at 3.5 s where they upload in turn.
 Through three real servers on Monaco's roads, 95.7% of 102,452 uploads counted, and 16 results equalled the oracle. That was one run of 45 ticks after 20.
 
-A request with no tick still counts 83% of such uploads, and can move a vehicle back: the contract gives it the running tick, and the cluster keeps no times.
+A request with no tick still counted 83% of such uploads, and could move a vehicle back, until [the log kept times](fix-times-in-the-log.md).
 
 ## Kafka
 

@@ -56,7 +56,6 @@ A table of 400,000 UUIDs takes 67 bytes of heap a name, and counts 72. It logs 2
 
 - A new generation knows nothing of the old one's names, so a number can pass to another name at a renewal. No path crosses a renewal, and a cached name holds only within its generation.
 - A standby with a longer window can still hold a name that its owner has let go. It then refuses the rival's copies, gives those ticks up, and is not whole until the name has expired there too.
-- A position that was saved by number, and is sent again under its name after its tick has closed, is accepted and saves no name.
 
 ## Two faults that were the harnesses'
 

@@ -27,7 +27,7 @@ Those pairs are 83.0% of the uploads, and the server already saves one for each.
 By hand: a phone that uploads every second has as many uploads as ticks. Their delays scatter them over six ticks, and leave three ticks in ten with none. So three uploads in ten find their tick taken.
 Such phones are a fifth of the fleet and send 44% of the uploads, so they alone lose 13% of all.
 
-The server could keep each vehicle's last time in the log, and refuse an older fix. No vehicle would go back, but only 76.9% would count. The contract also says that such a fix counts for its batch's tick, and has no reason to refuse it with. It was not built.
+The server could keep each vehicle's last time in the log, and refuse an older fix. No vehicle would go back, but only 76.9% would count. The contract also says that such a fix counts for its batch's tick, and has no reason to refuse it with. It was not built then, but [has been since](fix-times-in-the-log.md).
 
 A plain sender gets the table's last row by naming the tick: that of the fix's time plus four, with `max_age_ms`, sent once it is at most two ticks ahead. Every repeat then names the same tick.
 
@@ -44,7 +44,7 @@ Both come from the record, so every delivery names the same tick. A fix that is 
 | A hold of 3 s | It passes 95% by too little, and still moves devices back |
 | **A hold of 4 s** | Every place is 2.4 s older, also from phones that upload in turn, and than those that come by HTTP. `tailwatch.hold.ms=0` takes that back. |
 
-The hold also gives a task about 4 s more to get through a pause, and `LogAppendTime` now adds only about 1%. `tailwatch.carry.late.ms` brings no hold, so an upgrade makes no place older.
+The hold also gives a task about 4 s more to get through a pause, and `LogAppendTime` now adds only about 1%. `tailwatch.carry.late.ms` brought no hold, and [is now refused](bugs/kafka/kafka-carried-timely-positions.md).
 
 **Through a real broker, worker and server, 2,185 of 2,208 overlapping uploads counted (99.0%),** and no path went back. Delivering the topic again changed no path. That is one run of `OvertakingPhonesTest`.
 

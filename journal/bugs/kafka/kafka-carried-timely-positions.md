@@ -11,9 +11,10 @@ Status: fixed. Found by an independent check by a model that wrote none of the p
 **It came back** before 0.7.0, when [the sink lost its state](../../kafka-without-state.md) and the setting became a name for `max.age.ms`. That takes the tick that was running at Kafka's timestamp, so with a close delay of 2 s all 15 moved again.
 The test had gone with `Carrier`. The check of the release found it, by running the old case.
 
-**Fix.** A position counts for its own tick, or for the oldest that was open 150 ms after Kafka's timestamp, whichever is later. That needs no memory, and keeps the order of a device's uploads.
-With only that, a carried position took the place of the next tick's own fix, which was then refused: 8 of 8 times. So it is sent 300 ms before that tick's close, as in 0.6.0. Only the sending goes by the clock.
+**Second fix.** A position counted for its own tick, or for the oldest that was open 150 ms after Kafka's timestamp, whichever was later. With only that, a carried position took the place of the next tick's own fix, 8 of 8 times, so it was sent 300 ms before that tick's close.
 
-**Cost.** A task that takes over 150 ms from Kafka to the cluster has some carried positions refused, where 0.6.0 carried them further. `max.age.ms` allows it the whole close delay.
+**Fix.** That was a third meaning under one name, and it did nothing without `LogAppendTime`. So the setting is refused, with a message that names `tailwatch.max.age.ms`, and its code is gone.
 
-**Tests.** `PlacementTest.carryingMovesOnlyLatePositionsAndOnlyToTheOldestOpenTick`, `PositionsIntakeTest.carryingSavesATimelyPositionInItsOwnTickAndALateOneInTheOldestOpen` and `ShipmentsTest.aPositionThatYieldsGoesAfterItsTicksOwnFixAndBeforeTheClose`
+**Cost.** A connector that has the setting must be changed before it starts.
+
+**Test.** `PlacementTest.theOldSettingForLatePositionsIsRefusedWithItsSuccessorsName`

@@ -108,7 +108,9 @@ paths:
           description: >
             Batches of positions.bin. Each tick ends with a little-endian int64 tick and uint32 mark: 0 whole, 0xFFFFFFFD whole
             but sealed after the shard had stood still, 0xFFFFFFFE away, 0xFFFFFFFF gone. The last two stand for all ticks since
-            the mark before.
+            the mark before. With Accept: application/vnd.tailwatch.shard-ticks.v2, a tick whose fixes have times begins with a frame for
+            each batch: int64 tick, uint32 0xFFFFFFFA, uint32 count, int64 base, then for each position an int32, which is 0 or its
+            Unix milliseconds less the base.
           headers:
             Tailwatch-Cluster: {description: The cluster's id., schema: {type: string}}
             Tailwatch-Tenure: {description: 'following, or from- and the first tick that it owns.', schema: {type: string}}
@@ -743,10 +745,10 @@ components:
         tick:
           description: >
             A number or its digits. With ticks of one second, also an ISO 8601 time with its zone. A batch with max_age_ms may leave it
-            out, and is then for the tick that is running. To repeat it, name the reply's tick: without one it is a new report.
+            out, and is then for the tick that is running. A repeat with no tick is accepted if its fix's time and place are saved in any tick.
           anyOf: [$ref: '#/components/schemas/Whole', {type: string}]
         max_age_ms:
-          description: The positions count for the tick though their own time is up to this long before its start, or after its end by as much, up to 10 s. An older one is late.
+          description: The positions count for the tick though their own time is up to this long before its start, or after its end by as much, up to 10 s. An older one is late, as is one that is out of order with its vehicle's fixes in other ticks.
           type: integer
           minimum: 0
           maximum: 3600000

@@ -3,13 +3,13 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientOptions;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
 import java.io.IOException;
-import io.tailwatch.client.ClientOptions;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -26,7 +26,7 @@ class FixOrderAcrossASwitchTest {
     @Test
     void aSuccessorRefusesAnOlderFixAndKnowsARepeat() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 300 --seed 1 --out @/g");
-        try (var _ = start("old", "--shards 2");
+        try (var _ = start("old", "--tick-ms 500 --window 2 --shards 2");
                 var _ = start("new", "--standby-of @/old --shards 3")) {
             Run.succeeding(folder, "switch --to @/new --only-follow");
             long made = System.currentTimeMillis();
@@ -44,16 +44,22 @@ class FixOrderAcrossASwitchTest {
     /** Sends a fix with no tick until it has a verdict of its own, which a tick that is taken or has closed does not give. */
     private JsonNode answer(String cluster, long madeMillis, int offsetDm) throws IOException, InterruptedException {
         ClientOptions options = Credentials.clientOptions(cluster(cluster));
-        String body = "{'max_age_ms':600000,'positions':[{'vehicle':'cab','edge':0,'offset_m':0.%d,'time':%d}]}".formatted(offsetDm, madeMillis);
-        HttpRequest request = HttpRequest.newBuilder(options.servers().getFirst().resolve("/v1/positions"))
+        String body = "{'max_age_ms':600000,'positions':[{'vehicle':'cab','edge':0,'offset_m':0.%d,'time':%d}]}"
+                .formatted(offsetDm, madeMillis);
+        HttpRequest request = HttpRequest.newBuilder(
+                        options.servers().getFirst().resolve("/v1/positions"))
                 .header("Authorization", "Bearer " + options.token())
                 .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build();
         try (HttpClient http = options.newHttpClient()) {
             while (true) {
-                JsonNode reply = Json.read(http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
+                JsonNode reply = Json.read(
+                        http.send(request, HttpResponse.BodyHandlers.ofByteArray())
+                                .body(),
+                        JsonNode.class);
                 JsonNode refusal = reply.at("/rejected/0");
-                if (reply.path("accepted").asInt() > 0 || (refusal.path("reason").asText().equals("late") && refusal.has("detail"))) {
+                if (reply.path("accepted").asInt() > 0
+                        || (refusal.path("reason").asText().equals("late") && refusal.has("detail"))) {
                     return reply;
                 }
                 Thread.sleep(100);

@@ -85,7 +85,8 @@ final class Bundle {
 
     /** With a greatest age, a fix of an open tick can be late too: it may be too old, or out of order. */
     boolean foundClosed(Reply reply) {
-        boolean mayBeOpen = parts.get(0).kind().maxAgeMillis() != Payload.STRICT && reply.closesInMillis().orElse(1) > 0;
+        boolean mayBeOpen = parts.get(0).kind().maxAgeMillis() != Payload.STRICT
+                && reply.closesInMillis().orElse(1) > 0;
         return !mayBeOpen && IntStream.range(0, outcomes.length).anyMatch(i -> outcomes[i] == Outcome.LATE.code());
     }
 }

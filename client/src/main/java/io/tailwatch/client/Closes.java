@@ -23,6 +23,10 @@ final class Closes {
     private final TreeMap<Long, Long> lastNanosByTick = new TreeMap<>();
 
     synchronized void learn(long tick, long sentNanos, Duration closesIn) {
+        if (!closesIn.isNegative()) {
+            // A cluster that was restored with longer ticks has lower numbers.
+            lastNanosByTick.tailMap(tick + MOST_TICKS).clear();
+        }
         lastNanosByTick.merge(
                 tick,
                 sentNanos + TimeUnit.NANOSECONDS.convert(closesIn),

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class Delivery {
 
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     private final Consumer<Receipt> soFar;
+    private final @Nullable IntPredicate isCancelled;
     private final Semaphore room;
     private final Consumer<Delivery> onEnd;
 
@@ -41,8 +44,15 @@ final class Delivery {
     private record Open(Payload positions, int[] indexes) {}
 
     /** @param room from which its {@link #weight} has been taken */
-    Delivery(Payload batch, Consumer<Receipt> soFar, Semaphore room, Backoff backoff, Consumer<Delivery> onEnd) {
+    Delivery(
+            Payload batch,
+            Consumer<Receipt> soFar,
+            @Nullable IntPredicate isCancelled,
+            Semaphore room,
+            Backoff backoff,
+            Consumer<Delivery> onEnd) {
         this.soFar = soFar;
+        this.isCancelled = isCancelled;
         this.room = room;
         this.backoff = backoff;
         this.onEnd = onEnd;
@@ -82,9 +92,31 @@ final class Delivery {
     }
 
     /** The positions for an attempt, or null if it has ended. */
-    synchronized @Nullable Payload depart() {
-        isUnderWay = open != null;
-        return open == null ? null : open.positions;
+    @Nullable
+    Payload depart() {
+        synchronized (this) {
+            if (open == null) {
+                return null;
+            }
+            Open left = withoutCancelled(open);
+            isUnderWay = isCancelled == null || left.indexes.length > 0;
+            if (isUnderWay) {
+                return left.positions;
+            }
+        }
+        finish();
+        return null;
+    }
+
+    private Open withoutCancelled(Open all) {
+        IntPredicate isGone = isCancelled;
+        return isGone == null
+                ? all
+                : keepOnly(
+                        all,
+                        IntStream.range(0, all.indexes.length)
+                                .filter(place -> !isGone.test(all.indexes[place]))
+                                .toArray());
     }
 
     /** Takes in the reply to its attempt. If that is a success, its outcomes begin at {@code from}. */
@@ -151,13 +183,20 @@ final class Delivery {
                 places[left++] = place;
             }
         }
-        if (left < places.length) {
-            int[] kept = Arrays.copyOf(places, left);
-            open = new Open(
-                    sent.positions.select(kept),
-                    Arrays.stream(kept).map(place -> sent.indexes[place]).toArray());
-            room.release(sent.positions.weight() - open.positions.weight());
+        keepOnly(sent, Arrays.copyOf(places, left));
+    }
+
+    /** Of the open positions, those at these places. */
+    private Open keepOnly(Open all, int[] places) {
+        if (places.length == all.indexes.length) {
+            return all;
         }
+        Open kept = new Open(
+                all.positions.select(places),
+                Arrays.stream(places).map(place -> all.indexes[place]).toArray());
+        room.release(all.positions.weight() - kept.positions.weight());
+        open = kept;
+        return kept;
     }
 
     /** Ends it with the outcomes as they stand. */

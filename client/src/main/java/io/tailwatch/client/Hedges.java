@@ -35,6 +35,9 @@ final class Hedges {
     /** Credit is kept for about so many ticks. One part in as many of a tick's bytes is reserved for servers that have fallen silent. */
     private static final int KEPT_TICKS = 16;
 
+    /** An open tick that is further back shows that the newest was a wrong clock's, or another cluster's. */
+    private static final int MOST_OPEN_TICKS = 256;
+
     private final LongSupplier nanos;
     private long newestTick;
     private long tickBytes;
@@ -50,8 +53,9 @@ final class Hedges {
 
     /** @param lastNanos when the last request for the call's tick must leave, if that is known */
     Hedge of(Call call, OptionalLong lastNanos) {
-        earn(call);
-        if (lastNanos.isEmpty() || nanos.getAsLong() - lastNanos.getAsLong() > 0) {
+        boolean isOpen = lastNanos.isPresent() && nanos.getAsLong() - lastNanos.getAsLong() <= 0;
+        earn(call, isOpen);
+        if (!isOpen) {
             return Hedge.NONE;
         }
         return new Hedge() {
@@ -74,8 +78,8 @@ final class Hedges {
         };
     }
 
-    private synchronized void earn(Call call) {
-        if (call.tick() > newestTick) {
+    private synchronized void earn(Call call, boolean isOpen) {
+        if (call.tick() > newestTick || (isOpen && call.tick() < newestTick - MOST_OPEN_TICKS)) {
             newestTick = call.tick();
             creditBytes -= Math.max(0, creditBytes) / KEPT_TICKS;
             reservedBytes = tickBytes * PARTS / KEPT_TICKS;

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * Sends phones' fixes as they come, each as its vehicle's latest known place. It chooses a fix's tick once and names it in every
@@ -123,33 +125,42 @@ public final class LatestFixes {
         List<Fix> all = List.copyOf(fixes);
         Placed[] placed = new Placed[all.size()];
         Arrays.fill(placed, KEPT_BACK);
-        return send(all, rivalsIn(all), 1, placed).thenApply(done -> List.of(placed));
+        CompletableFuture<List<Placed>> outcomes = new CompletableFuture<>();
+        Background.pass(send(all, rivalsIn(all), 1, placed, outcomes).thenApply(done -> List.of(placed)), outcomes);
+        return outcomes;
     }
 
     /**
      * Sends so many of each list of rivals, for the tick of its newest. If all of those are invalid the rest follow together, and the
      * cluster picks among them.
      */
-    private CompletableFuture<Void> send(List<Fix> fixes, List<List<Integer>> rivals, int most, Placed[] placed) {
+    private CompletableFuture<Void> send(
+            List<Fix> fixes, List<List<Integer>> rivals, int most, Placed[] placed, Future<?> call) {
         List<CompletableFuture<?>> sent = new ArrayList<>();
         byTick(fixes, rivals).forEach((tick, ofTick) -> {
-            List<Integer> indexes = ofTick.stream().flatMap(own -> own.stream().limit(most)).toList();
-            sent.add(sendInTime(new CoordinateBatch(tick, indexes.stream().map(fixes::get).toList(), maxAge))
+            List<Integer> indexes =
+                    ofTick.stream().flatMap(own -> own.stream().limit(most)).toList();
+            sent.add(sendInTime(
+                            new CoordinateBatch(
+                                    tick, indexes.stream().map(fixes::get).toList(), maxAge),
+                            call)
                     .thenCompose(receipt -> {
                         for (int i = 0; i < indexes.size(); i++) {
                             placed[indexes.get(i)] = new Placed(tick, receipt.outcome(i));
                         }
-                        return send(fixes, afterInvalid(fixes, ofTick, most, placed), Integer.MAX_VALUE, placed);
+                        return send(fixes, afterInvalid(fixes, ofTick, most, placed), Integer.MAX_VALUE, placed, call);
                     }));
         });
         return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Frees the tick of each list whose first so many were all invalid, and gives what is left of those lists. */
-    private synchronized List<List<Integer>> afterInvalid(List<Fix> fixes, List<List<Integer>> rivals, int sent, Placed[] placed) {
+    private synchronized List<List<Integer>> afterInvalid(
+            List<Fix> fixes, List<List<Integer>> rivals, int sent, Placed[] placed) {
         List<List<Integer>> left = new ArrayList<>();
         for (List<Integer> own : rivals) {
-            if (placed[own.get(0)].outcome == Outcome.INVALID && own.stream().limit(sent).allMatch(index -> placed[index].outcome == Outcome.INVALID)) {
+            if (placed[own.get(0)].outcome == Outcome.INVALID
+                    && own.stream().limit(sent).allMatch(index -> placed[index].outcome == Outcome.INVALID)) {
                 Fix newest = fixes.get(own.get(0));
                 chooser.withdraw(newest.vehicle(), newest.timeMillis());
                 if (own.size() > sent) {
@@ -161,18 +172,20 @@ public final class LatestFixes {
     }
 
     /** Fixes that leave ticks free for older ones wait until the cluster takes their tick. One from the future is refused at once. */
-    private CompletableFuture<Receipt> sendInTime(CoordinateBatch batch) {
+    private CompletableFuture<Receipt> sendInTime(CoordinateBatch batch, Future<?> call) {
+        Supplier<CompletableFuture<Receipt>> send =
+                () -> client.dispatch(new Payload.AtCoordinates(batch), soFar -> {}, index -> call.isCancelled());
         Reading known = reading;
         long nowMillis = known.nowMillis();
         // A tick later than the cluster would, since the reading may be ahead of it.
         long waitMillis = (batch.tick() - Schedule.MAX_TICKS_AHEAD + 1) * known.schedule.tickMillis() - nowMillis;
         if (waitMillis <= 0
                 || batch.fixes().stream().allMatch(fix -> known.schedule.tickAt(fix.timeMillis()) == batch.tick())) {
-            return client.send(batch);
+            return send.get();
         }
         CompletableFuture<Void> due = new CompletableFuture<>();
         var unused = Background.after(Duration.ofMillis(waitMillis), () -> Background.run(() -> due.complete(null)));
-        return due.thenCompose(now -> client.send(batch));
+        return due.thenCompose(now -> send.get());
     }
 
     private static void check(List<Fix> fixes) {
@@ -196,10 +209,13 @@ public final class LatestFixes {
             if (chooser.isFromTheFuture(fixes.get(i).timeMillis(), known.schedule, nowMillis)) {
                 rivals.add(List.of(i));
             } else {
-                byVehicle.computeIfAbsent(fixes.get(i).vehicle(), none -> new ArrayList<>(1)).add(i);
+                byVehicle
+                        .computeIfAbsent(fixes.get(i).vehicle(), none -> new ArrayList<>(1))
+                        .add(i);
             }
         }
-        Comparator<Integer> newestFirst = Comparator.comparingLong(index -> -fixes.get(index).timeMillis());
+        Comparator<Integer> newestFirst =
+                Comparator.comparingLong(index -> -fixes.get(index).timeMillis());
         byVehicle.values().forEach(own -> own.sort(newestFirst));
         rivals.addAll(byVehicle.values());
         return rivals;

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -89,8 +91,13 @@ final class Outbox {
 
     /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Payload batch, Consumer<Receipt> soFar) {
+        return send(batch, soFar, null);
+    }
+
+    /** @param isCancelled by index, the positions that no further attempt is to have */
+    CompletableFuture<Receipt> send(Payload batch, Consumer<Receipt> soFar, @Nullable IntPredicate isCancelled) {
         if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.weight()), batch.tick())) {
-            Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
+            Delivery delivery = new Delivery(batch, soFar, isCancelled, room, router.newBackoff(), forget);
             try {
                 CompletableFuture<Receipt> receipt = delivery.begin();
                 board(delivery, batch.size());

@@ -4,9 +4,12 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers positions that arrive one at a time into batches. Thread-safe. */
@@ -14,7 +17,8 @@ public final class PositionBatcher implements AutoCloseable {
     private static final int BATCH_SIZE = 2000;
     private static final Duration LINGER = Duration.ofMillis(20);
 
-    private record Pending(PositionBatch.Builder positions, CompletableFuture<Receipt> receipt) {}
+    private record Pending(
+            PositionBatch.Builder positions, List<Future<?>> outcomes, CompletableFuture<Receipt> receipt) {}
 
     private final TailwatchClient client;
     private final Map<Long, Pending> byTick = new HashMap<>();
@@ -38,14 +42,16 @@ public final class PositionBatcher implements AutoCloseable {
         Pending pending = byTick.computeIfAbsent(tick, this::begin);
         int index = pending.positions().size();
         pending.positions().add(vehicle, name, edge, offsetDm);
+        CompletableFuture<Outcome> outcome = pending.receipt().thenApply(receipt -> receipt.outcome(index));
+        pending.outcomes().add(outcome);
         if (index + 1 == BATCH_SIZE) {
             send(tick, pending);
         }
-        return pending.receipt().thenApply(receipt -> receipt.outcome(index));
+        return outcome;
     }
 
     private Pending begin(long tick) {
-        Pending pending = new Pending(new PositionBatch.Builder(tick), new CompletableFuture<>());
+        Pending pending = new Pending(new PositionBatch.Builder(tick), new ArrayList<>(), new CompletableFuture<>());
         var unused = Background.after(LINGER, () -> send(tick, pending));
         return pending;
     }
@@ -54,7 +60,10 @@ public final class PositionBatcher implements AutoCloseable {
         if (byTick.remove(tick, pending)) {
             CompletableFuture<Receipt> receipt;
             try {
-                receipt = client.send(pending.positions().build());
+                receipt = client.dispatch(
+                        Payload.OnEdges.copyOf(pending.positions().build()),
+                        soFar -> {},
+                        index -> pending.outcomes().get(index).isCancelled());
             } catch (RuntimeException | Error e) {
                 receipt = CompletableFuture.failedFuture(e);
             }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +94,15 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     private CompletableFuture<Receipt> dispatch(Payload batch, Consumer<Receipt> soFar) {
+        return dispatch(batch, soFar, null);
+    }
+
+    /** @param isCancelled by index, the positions that no further attempt is to have */
+    CompletableFuture<Receipt> dispatch(Payload batch, Consumer<Receipt> soFar, @Nullable IntPredicate isCancelled) {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
-        return outbox.send(batch, soFar);
+        return outbox.send(batch, soFar, isCancelled);
     }
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.fix.BatchTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ public final class TickChooser {
 
     private Map<Long, Track> earlier = new HashMap<>();
     private long turnMillis;
+    private long tickMillis;
 
     public TickChooser(Duration maxAge) {
         CoordinateBatch.checkMaxAge(maxAge);
@@ -70,11 +72,23 @@ public final class TickChooser {
         return firstTickFor(timeMillis, schedule, nowMillis) > schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
     }
 
+    /** Its own, unless that is early and the running tick allows for a clock that is so far ahead. */
     private long firstTickFor(long timeMillis, Schedule schedule, long nowMillis) {
-        return schedule.tickAt(timeMillis);
+        long own = schedule.tickAt(timeMillis);
+        long running = schedule.tickAt(nowMillis);
+        boolean countsNow = own > running + Schedule.MAX_TICKS_AHEAD
+                && schedule.tickAt(timeMillis - new BatchTime(running, schedule, maxAgeMillis).mostAheadMillis())
+                        <= running;
+        return countsNow ? running : own;
     }
 
     private void forgetOld(Schedule schedule, long nowMillis) {
+        // A cluster that was restored with another length of tick has other numbers.
+        if (schedule.tickMillis() != tickMillis) {
+            tickMillis = schedule.tickMillis();
+            earlier.clear();
+            recent.clear();
+        }
         long ofUse =
                 maxAgeMillis + schedule.closeDelayMillis() + (Schedule.MAX_TICKS_AHEAD + 2) * schedule.tickMillis();
         if (Math.abs(nowMillis - turnMillis) > ofUse) {
@@ -121,7 +135,8 @@ public final class TickChooser {
             if (tick > (isOvertaken ? placed.get(at).tick - 1 : Math.max(awaitedUntil, running + 1))) {
                 return NONE;
             }
-            if (isFromTheFuture(timeMillis, schedule, nowMillis) || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
+            if (isFromTheFuture(timeMillis, schedule, nowMillis)
+                    || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
                 return tick;
             }
             if (!isOvertaken && at > 0) {

@@ -34,4 +34,16 @@ class ClosesTest {
         assertThat(closes.distance(7, 1700 * MILLI)).isEqualTo(Distance.FAR);
         assertThat(closes.distance(8, 1450 * MILLI)).isEqualTo(Distance.UNKNOWN);
     }
+
+    @Test
+    void itLearnsTheLowerTicksOfAClusterWithLongerOnes() {
+        var closes = new Closes();
+        for (long tick = 2000; tick < 2300; tick++) {
+            closes.learn(tick, 0, Duration.ofMillis(900));
+        }
+
+        closes.learn(1150, 0, Duration.ofNanos(7));
+
+        assertThat(closes.lastNanos(1150)).hasValue(7);
+    }
 }

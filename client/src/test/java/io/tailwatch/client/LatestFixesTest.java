@@ -18,10 +18,12 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,20 @@ class LatestFixesTest {
     void aFixThatTheClusterWillRefuseKeepsNoOtherBack() {
         assertThat(List.of(choose(500_000, 100_600), choose(50_000, 100_600), choose(99_000, 100_600)))
                 .containsExactly(500L, 100L, 100L);
+    }
+
+    @Test
+    void aPhoneWhoseClockIsAFewSecondsAheadGetsTheRunningTick() {
+        assertThat(List.of(choose(104_500, 100_600), choose(105_500, 101_600), choose(109_000, 102_600)))
+                .containsExactly(100L, 101L, 109L);
+    }
+
+    @Test
+    void aVehicleGetsTicksAgainFromAClusterWithLongerOnes() {
+        choose(100_000, 100_600);
+
+        assertThat(chooser.choose(5, 102_000, new Schedule(false, 2000, 500), 102_600))
+                .isEqualTo(51);
     }
 
     @Test
@@ -123,14 +139,21 @@ class LatestFixesTest {
     private static FakeServer judging(LongSupplier clock, long tickMillis) throws IOException {
         return new FakeServer((number, exchange) -> {
             if (exchange.getRequestMethod().equals("GET")) {
-                reply(exchange, 200, "{'clock':'wall','tick_ms':%d,'close_delay_ms':500,'now_ms':%d}".formatted(tickMillis, clock.getAsLong()));
+                reply(
+                        exchange,
+                        200,
+                        "{'clock':'wall','tick_ms':%d,'close_delay_ms':500,'now_ms':%d}"
+                                .formatted(tickMillis, clock.getAsLong()));
                 return;
             }
             StringBuilder codes = new StringBuilder();
-            for (JsonNode fix : Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class).get("positions")) {
-                Outcome outcome = fix.get("time").asLong() > 100 * tickMillis + clock.getAsLong() ? Outcome.EARLY
-                        : fix.get("lat").asDouble() == 0 ? Outcome.INVALID
-                        : codes.indexOf("0") < 0 ? Outcome.ACCEPTED : Outcome.CONFLICT;
+            for (JsonNode fix : Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class)
+                    .get("positions")) {
+                Outcome outcome = fix.get("time").asLong() > 100 * tickMillis + clock.getAsLong()
+                        ? Outcome.EARLY
+                        : fix.get("lat").asDouble() == 0
+                                ? Outcome.INVALID
+                                : codes.indexOf("0") < 0 ? Outcome.ACCEPTED : Outcome.CONFLICT;
                 codes.append(outcome.code());
             }
             reply(exchange, 200, "{'outcomes':'" + codes + "'}");
@@ -146,13 +169,57 @@ class LatestFixesTest {
             Fix valid = new Fix("cab", 1, 2);
             Fix invalid = new Fix("cab", 0, 2);
 
-            assertThat(fixes.send(List.of(valid.madeAt(now - 4), valid.madeAt(now - 3), invalid.madeAt(now - 2), invalid.madeAt(now - 1), valid.madeAt(1000 * now))).join())
+            assertThat(fixes.send(List.of(
+                                    valid.madeAt(now - 4),
+                                    valid.madeAt(now - 3),
+                                    invalid.madeAt(now - 2),
+                                    invalid.madeAt(now - 1),
+                                    valid.madeAt(1000 * now)))
+                            .join())
                     .map(Placed::outcome)
-                    .containsExactly(Outcome.CONFLICT, Outcome.ACCEPTED, Outcome.INVALID, Outcome.INVALID, Outcome.EARLY);
+                    .containsExactly(
+                            Outcome.CONFLICT, Outcome.ACCEPTED, Outcome.INVALID, Outcome.INVALID, Outcome.EARLY);
 
             fixes.send(List.of(new Fix("van", 0, 2).madeAt(now - 1))).join();
             assertThat(fixes.send(List.of(new Fix("van", 1, 2).madeAt(now - 2))).join())
                     .containsExactly(new Placed(10, Outcome.ACCEPTED));
+        }
+    }
+
+    @Test
+    void aCancelledCallIsRepeatedNoMore() throws IOException, InterruptedException {
+        BlockingQueue<List<Long>> requests = new LinkedBlockingQueue<>();
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestMethod().equals("GET")) {
+                        reply(
+                                exchange,
+                                200,
+                                "{'clock':'wall','tick_ms':3600000,'close_delay_ms':500,'now_ms':36001000}");
+                        return;
+                    }
+                    List<JsonNode> vehicles = Json.read(
+                                    exchange.getRequestBody().readAllBytes(), JsonNode.class)
+                            .findValues("vehicle");
+                    requests.add(vehicles.stream().map(JsonNode::asLong).toList());
+                    reply(exchange, 200, "{'outcomes':'" + "4".repeat(vehicles.size()) + "'}");
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
+            LatestFixes fixes = new LatestFixes(client, MAX_AGE);
+            var cancelled = fixes.send(List.of(new Fix(1, 1, 2).madeAt(36_000_000)));
+            requests.take();
+
+            cancelled.cancel(false);
+            requests.clear();
+
+            var unused = fixes.send(List.of(new Fix(2, 1, 2).madeAt(36_000_000)));
+            // One attempt may have left before.
+            int ofCancelled = 0;
+            for (int ofOther = 0; ofOther < 6; ) {
+                List<Long> vehicles = requests.take();
+                ofCancelled += vehicles.contains(1L) ? 1 : 0;
+                ofOther += vehicles.contains(2L) ? 1 : 0;
+            }
+            assertThat(ofCancelled).isLessThan(2);
         }
     }
 
@@ -163,7 +230,8 @@ class LatestFixesTest {
         AtomicInteger asked = new AtomicInteger();
         LongSupplier slowAtFirst = () -> {
             int number = asked.incrementAndGet();
-            for (long until = clock.getAsLong() + (number == 1 ? 100 : number == 2 ? 6000 : 0); clock.getAsLong() < until; ) {
+            for (long until = clock.getAsLong() + (number == 1 ? 100 : number == 2 ? 6000 : 0);
+                    clock.getAsLong() < until; ) {
                 LockSupport.parkNanos(1_000_000);
             }
             return clock.getAsLong();
@@ -172,7 +240,9 @@ class LatestFixesTest {
                 TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
             LatestFixes fixes = new LatestFixes(client, Duration.ofHours(1));
 
-            Placed placed = fixes.send(List.of(new Fix("cab", 1, 2).madeAt(100_000))).join().get(0);
+            Placed placed = fixes.send(List.of(new Fix("cab", 1, 2).madeAt(100_000)))
+                    .join()
+                    .get(0);
 
             assertThat(placed.tick()).isLessThanOrEqualTo(clock.getAsLong() / 1000 + Schedule.MAX_TICKS_AHEAD);
         }

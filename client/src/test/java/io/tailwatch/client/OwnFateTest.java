@@ -132,6 +132,23 @@ class OwnFateTest {
     }
 
     @Test
+    void aBatchersCancelledPositionIsLeftOutOfItsNeighboursRepeats() throws InterruptedException {
+        outcomeOf = vehicle -> Outcome.UNAVAILABLE;
+        try (PositionBatcher batcher = new PositionBatcher(client)) {
+            var cancelled = batcher.add(TICK, 1, 0, 0);
+            var unused = batcher.add(TICK, 2, 0, 0);
+            requests.take();
+
+            cancelled.cancel(false);
+            requests.clear();
+        }
+
+        // One attempt may have left before.
+        List<long[]> attempts = List.of(requests.take(), requests.take(), requests.take(), requests.take());
+        assertThat(attempts).filteredOn(vehicles -> vehicles[0] == 1).hasSizeLessThan(2);
+    }
+
+    @Test
     void aSettledBatchDoesNotWaitForItsNeighbour() throws InterruptedException {
         holdEveryPermit();
         outcomeOf = vehicle -> vehicle == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED;

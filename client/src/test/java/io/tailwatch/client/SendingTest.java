@@ -505,7 +505,8 @@ class SendingTest {
                     }
                     reply(exchange, 200, "{'rejected':[{'index':0,'reason':'late'}]}");
                 });
-                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(5)).withGiveUpAfter(Duration.ofMinutes(5)))) {
+                TailwatchClient client = new TailwatchClient(
+                        options(server).withPatience(Duration.ofMinutes(5)).withGiveUpAfter(Duration.ofMinutes(5)))) {
             client.send(FOUR).join();
             PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
             IntStream.range(0, 16).forEach(each -> {

@@ -20,9 +20,7 @@ record Placement(long holdMillis, long carryMillis) {
     static Placement of(Settings settings) {
         long maxAge = settings.getLong(PositionsSink.MAX_AGE_MS);
         long hold = settings.getLong(PositionsSink.HOLD_MS);
-        return new Placement(
-                hold == USUAL_HOLD ? Math.min(LONGEST_USUAL_HOLD_MILLIS, 2 * maxAge / 3) : hold,
-                maxAge);
+        return new Placement(hold == USUAL_HOLD ? Math.min(LONGEST_USUAL_HOLD_MILLIS, 2 * maxAge / 3) : hold, maxAge);
     }
 
     /** Null if a position counts only for its own tick. */
@@ -41,8 +39,7 @@ record Placement(long holdMillis, long carryMillis) {
         if (carryMillis == 0 || written == null) {
             return held;
         }
-        return Math.max(
-                held, schedule.tickAt(written));
+        return Math.max(held, schedule.tickAt(written));
     }
 
     boolean isTooOld(Position position, Schedule schedule) {

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Saves a topic's positions in Tailwatch. */
 public final class PositionsSink extends SinkConnector {
@@ -43,7 +43,8 @@ public final class PositionsSink extends SinkConnector {
                         Importance.HIGH,
                         "Lets a position count for a tick that begins at most this long after its own time: that in which its hold"
                                 + " ends, or that of Kafka's timestamp if it is later. With 0 it counts for the tick of its own time.")
-                .defineInternal(CARRY_MS, ConfigDef.Type.LONG, 0L, PositionsSink::refuseCarrying, Importance.LOW, "Refused.")
+                .defineInternal(
+                        CARRY_MS, ConfigDef.Type.LONG, 0L, PositionsSink::refuseCarrying, Importance.LOW, "Refused.")
                 .define(
                         HOLD_MS,
                         ConfigDef.Type.LONG,
@@ -65,7 +66,9 @@ public final class PositionsSink extends SinkConnector {
     private static void refuseCarrying(String name, @Nullable Object millis) {
         if (millis != null && !millis.equals(0L)) {
             throw new ConfigException(
-                    name, millis, "this setting is gone; set " + MAX_AGE_MS + " in its place, and LogAppendTime on the topic");
+                    name,
+                    millis,
+                    "this setting is gone; set " + MAX_AGE_MS + " in its place, and LogAppendTime on the topic");
         }
     }
 

@@ -191,7 +191,8 @@ final class Shipments {
         CoordinateBatch.Fix fix = position.coordinates();
         if (fix == null) {
             var onEdge = new CoordinateBatch.OnEdge(position.edge(), position.offsetDm());
-            fix = new CoordinateBatch.Fix(position.vehicle(), Double.NaN, Double.NaN, Double.NaN, Double.NaN, onEdge, position.name());
+            fix = new CoordinateBatch.Fix(
+                    position.vehicle(), Double.NaN, Double.NaN, Double.NaN, Double.NaN, onEdge, position.name());
         }
         return maxAge == null ? fix : fix.madeAt(position.millis());
     }
@@ -298,9 +299,11 @@ final class Shipments {
             case EARLY -> "its time is over two ticks ahead of the cluster's";
             case EXPIRED -> "its tick has left the log, so nothing tells whether an earlier attempt saved it";
             case CONFLICT -> "the device has another position in that tick";
-            case LATE -> maxAge == null 
-              ? "its tick had closed; see " + PositionsSink.MAX_AGE_MS + " and the cluster's --close-delay-ms"
-              : "its tick had closed, or it was out of order with the device's other positions; see " + PositionsSink.HOLD_MS + " and the cluster's --close-delay-ms";
+            case LATE ->
+                maxAge == null
+                        ? "its tick had closed; see " + PositionsSink.MAX_AGE_MS + " and the cluster's --close-delay-ms"
+                        : "its tick had closed, or it was out of order with the device's other positions; see "
+                                + PositionsSink.HOLD_MS + " and the cluster's --close-delay-ms";
             default -> "a fault hid for too long whether it was saved";
         };
         tally.refuse(position.record(), outcome.reason(), detail);
@@ -418,11 +421,7 @@ final class Shipments {
                 } else if (done) {
                     // The client had no room or thread for it.
                     add(
-                            new Kind(
-                                    kind.tick,
-                                    kind.coordinates,
-                                    kind.origin,
-                                    inDoubt || outcome == Outcome.UNKNOWN),
+                            new Kind(kind.tick, kind.coordinates, kind.origin, inDoubt || outcome == Outcome.UNKNOWN),
                             open.get(i));
                 } else {
                     indexes[left.size()] = indexes[i];

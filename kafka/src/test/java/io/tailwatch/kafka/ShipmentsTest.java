@@ -46,7 +46,6 @@ class ShipmentsTest {
         }
     }
 
-
     @Test
     @Timeout(120)
     void aShardWithoutALeaderTakesNoRoomFromTheOthersAndOnlyItsClosedTicksAreLetGo() throws Exception {

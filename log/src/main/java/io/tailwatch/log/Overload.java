@@ -32,7 +32,9 @@ public enum Overload {
         if (code < 0) {
             return Outcome.UNAVAILABLE;
         }
-        return code == PositionLog.NAME_TAKEN ? Outcome.INVALID : PositionTable.isLate(code) ? Outcome.LATE : Outcome.ofCode(code);
+        return code == PositionLog.NAME_TAKEN
+                ? Outcome.INVALID
+                : PositionTable.isLate(code) ? Outcome.LATE : Outcome.ofCode(code);
     }
 
     public String cause() {

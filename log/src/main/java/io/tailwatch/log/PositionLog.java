@@ -84,7 +84,8 @@ public interface PositionLog {
                 }
                 at += piece.points.length;
             }
-            return new TickPositions(vehicles, points, pieces.stream().allMatch(TickPositions::leapt), names.build(), stamps);
+            return new TickPositions(
+                    vehicles, points, pieces.stream().allMatch(TickPositions::leapt), names.build(), stamps);
         }
 
         public TickPositions within(Slice slice) {
@@ -98,7 +99,8 @@ public interface PositionLog {
                     Arrays.stream(kept).mapToLong(i -> vehicles[i]).toArray(),
                     Arrays.stream(kept).mapToLong(i -> points[i]).toArray(),
                     leapt,
-                    names.select(kept), Stamp.select(stamps, kept));
+                    names.select(kept),
+                    Stamp.select(stamps, kept));
         }
     }
 
@@ -182,7 +184,8 @@ public interface PositionLog {
      * @param names by position. The caller has checked that each vehicle is its name's number.
      * @param stamps a {@link Stamp} for each position, or none at all
      */
-    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps);
+    CompletableFuture<byte[]> save(
+            long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps);
 
     /** The same without stamps. */
     default CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {

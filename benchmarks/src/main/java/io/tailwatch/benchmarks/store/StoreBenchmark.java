@@ -134,7 +134,10 @@ public final class StoreBenchmark {
                         "number (leader)",
                         () -> numbered[0] =
                                 Objects.requireNonNull(table.number(part.tick(), part.vehicles(), count, numbers)));
-                time("store", () -> table.store(part.tick(), numbered[0], part.points(), LoggedNames.NONE, Stamp.NO_STAMPS, outcomes));
+                time(
+                        "store",
+                        () -> table.store(
+                                part.tick(), numbered[0], part.points(), LoggedNames.NONE, Stamp.NO_STAMPS, outcomes));
             }
         }
         time("offload", () -> Stream.of(tables).forEach(PositionTable::offload));

@@ -86,7 +86,10 @@ public final class ShardReader implements AutoCloseable {
         Open stream = open;
         if (stream == null) {
             Request request = new Request(
-                    path(), takesTimes ? ShardTickCodec.TIMED_MEDIA_TYPE : "*/*", null, LONGEST_DELAY.plusMillis(cluster.tickMs()).plus(extraPatience));
+                    path(),
+                    takesTimes ? ShardTickCodec.TIMED_MEDIA_TYPE : "*/*",
+                    null,
+                    LONGEST_DELAY.plusMillis(cluster.tickMs()).plus(extraPatience));
             stream = race.among(servers, server -> openAt(server, request), late -> late.reply.abandon())
                     .answer();
             open = stream;

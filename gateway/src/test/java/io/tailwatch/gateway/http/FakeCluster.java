@@ -14,9 +14,9 @@ import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.region.results.TickResults;
-import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -169,7 +169,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
+    public CompletableFuture<byte[]> save(
+            long sender, long tick, long[] vehicles, long[] points, VehicleNames names, long[] stamps) {
         senders.add(sender);
         lastStamps = stamps;
         return disk.thenApply(_ -> store(tick, vehicles, points, names, stamps));

@@ -90,7 +90,11 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
         if (stamps.length == 0) {
             return this;
         }
-        long base = Arrays.stream(stamps, 0, count).filter(stamp -> stamp != Stamp.NONE).min().orElse(1) - 1;
+        long base = Arrays.stream(stamps, 0, count)
+                        .filter(stamp -> stamp != Stamp.NONE)
+                        .min()
+                        .orElse(1)
+                - 1;
         Workspace space = Workspace.ofThisThread(count);
         for (int i = 0; i < count; i++) {
             space.values[i] = stamps[i] == Stamp.NONE ? 0 : stamps[i] - base;

@@ -23,7 +23,8 @@ public final class PendingEntry {
 
     private record Key(long tick, boolean hasStamps) {}
 
-    private final TreeMap<Key, Tick> ticks = new TreeMap<>(Comparator.comparingLong(Key::tick).thenComparing(Key::hasStamps));
+    private final TreeMap<Key, Tick> ticks =
+            new TreeMap<>(Comparator.comparingLong(Key::tick).thenComparing(Key::hasStamps));
     private int positions;
 
     public boolean isEmpty() {
@@ -40,7 +41,8 @@ public final class PendingEntry {
     }
 
     public CompletableFuture<Outcomes> add(PackedPositions batch) {
-        Tick tick = ticks.computeIfAbsent(new Key(batch.tick(), batch.hasStamps()), _ -> new Tick(new ArrayList<>(), new CompletableFuture<>()));
+        Tick tick = ticks.computeIfAbsent(
+                new Key(batch.tick(), batch.hasStamps()), _ -> new Tick(new ArrayList<>(), new CompletableFuture<>()));
         int from = PackedPositions.countOf(tick.batches);
         tick.batches.add(batch);
         positions += sizeOf(batch) + HEADER_POSITIONS;

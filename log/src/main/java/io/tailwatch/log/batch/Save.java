@@ -13,7 +13,8 @@ public record Save(long tick, long[] vehicles, long[] points, VehicleNames names
     private static final byte WITHHELD = Overload.TOO_MANY_CONFLICTS.code();
 
     public static Save unpack(PackedPositions batch) {
-        var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()], batch.names(), batch.stamps());
+        var save =
+                new Save(batch.tick(), new long[batch.count()], new long[batch.count()], batch.names(), batch.stamps());
         batch.unpack(save.vehicles, save.points, 0);
         return save;
     }
@@ -24,7 +25,8 @@ public record Save(long tick, long[] vehicles, long[] points, VehicleNames names
 
     public PackedPositions pack(int[] indexes) {
         return PackedPositions.pack(
-                tick, select(vehicles, indexes), select(points, indexes), indexes.length, names.select(indexes)).withStamps(Stamp.select(stamps, indexes));
+                        tick, select(vehicles, indexes), select(points, indexes), indexes.length, names.select(indexes))
+                .withStamps(Stamp.select(stamps, indexes));
     }
 
     private static long[] select(long[] values, int[] indexes) {

@@ -121,9 +121,9 @@ final class Splitter {
     private void cut(int shard, long tick, List<List<PackedPositions>> batches) {
         if (counts[shard] > 0) {
             batches.get(shard)
-                    .add(PackedPositions.pack(
-                            tick, vehicles[shard], points[shard], counts[shard], names[shard].build()).withStamps(stamps[shard]));
- stamps[shard] = Stamp.NO_STAMPS;
+                    .add(PackedPositions.pack(tick, vehicles[shard], points[shard], counts[shard], names[shard].build())
+                            .withStamps(stamps[shard]));
+            stamps[shard] = Stamp.NO_STAMPS;
             names[shard].clear();
             counts[shard] = 0;
         }

@@ -42,7 +42,12 @@ import java.util.function.Supplier;
  */
 public final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
-    private record Offer(long sender, PackedPositions batch, boolean timely, long sinceNanos, CompletableFuture<Outcomes> outcomes) {}
+    private record Offer(
+            long sender,
+            PackedPositions batch,
+            boolean timely,
+            long sinceNanos,
+            CompletableFuture<Outcomes> outcomes) {}
 
     /** What becomes of an offer. */
     private enum Verdict {
@@ -205,7 +210,8 @@ public final class ShardLeader {
         var waiting = new ArrayList<Offer>();
         for (Offer offer : offered) {
             switch (judge(offer, lease, closed, table.sealed(), noDisk)) {
-                case STORE -> spend(entries, offer, () -> disclosed(offer, table, admit(offer.sender, offer.batch, table)));
+                case STORE ->
+                    spend(entries, offer, () -> disclosed(offer, table, admit(offer.sender, offer.batch, table)));
                 case LOOK_UP -> tooLate.add(offer);
                 case AWAIT_COPIES -> waiting.add(offer);
                 case NOT_HERE -> offer.outcomes.complete(Outcomes.NOT_PROPOSED);
@@ -416,8 +422,11 @@ public final class ShardLeader {
                 lookups,
                 offer,
                 () -> disclosed(
-                        offer, table, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))
-                    .thenCompose(found -> withNames(offer, table, found))));
+                        offer,
+                        table,
+                        admission
+                                .admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))
+                                .thenCompose(found -> withNames(offer, table, found))));
     }
 
     /** A position that was saved by number may come again under its name. Only an entry can save that. */

@@ -135,7 +135,11 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     static PositionLog.TickPositions joined(List<PackedPositions> batches, boolean leapt) {
         int count = PackedPositions.countOf(batches);
         var all = new PositionLog.TickPositions(
-                new long[count], new long[count], leapt, PackedPositions.namesOf(batches), PackedPositions.stampsOf(batches));
+                new long[count],
+                new long[count],
+                leapt,
+                PackedPositions.namesOf(batches),
+                PackedPositions.stampsOf(batches));
         PackedPositions.unpackAll(batches, all.vehicles(), all.points());
         return all;
     }
@@ -247,7 +251,8 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         machine.table().export(tick, namedSince, PackedPositions.MAX_COUNT, (vehicles, points, names, stamps) -> {
             var own = new PositionLog.TickPositions(vehicles, points, false, names, stamps).within(slice);
             if (own.points().length > 0) {
-                PackedPositions.pack(tick, own.vehicles(), own.points(), own.points().length, own.names()).withStamps(own.stamps())
+                PackedPositions.pack(tick, own.vehicles(), own.points(), own.points().length, own.names())
+                        .withStamps(own.stamps())
                         .write(out);
             }
         });

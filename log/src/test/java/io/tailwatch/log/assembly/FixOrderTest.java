@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.lease.Generations;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
@@ -34,7 +35,9 @@ class FixOrderTest {
 
     static CompletableFuture<byte[]> send(PositionLog log, long tick, long millis, long point, Stamp.Kind kind) {
         return log.save(
-                PositionLog.TRUSTED, tick, new long[] {VEHICLE}, new long[] {point}, VehicleNames.NONE, new long[] {Stamp.of(millis, kind)});
+                PositionLog.TRUSTED, tick, new long[] {VEHICLE}, new long[] {point}, VehicleNames.NONE, new long[] {
+                    Stamp.of(millis, kind)
+                });
     }
 
     /** Through each gateway in turn. */
@@ -62,24 +65,31 @@ class FixOrderTest {
         assertThat(cluster.await(cluster.log(0).recent(VEHICLE)))
                 .map(PositionLog.Saved::point)
                 .containsExactly(4L, 1L, 1L);
-        assertThat(Overload.outcomeOf(OLDER_THAN_EARLIER)).isEqualTo(Overload.outcomeOf(NEWER_THAN_LATER)).isEqualTo(Outcome.LATE);
+        assertThat(Overload.outcomeOf(OLDER_THAN_EARLIER))
+                .isEqualTo(Overload.outcomeOf(NEWER_THAN_LATER))
+                .isEqualTo(Outcome.LATE);
     }
 
     @Test
     void aRepeatWithNoTickIsKnownByItsTimeAndPlaceAndSavesNothing() {
         save(tick, now - 2000, 1, FOR_ANY_TICK);
         save(tick + 1, now - 1000, 2, FOR_ANY_TICK);
-        assertThat(save(tick + 1, now - 2000, 1, FOR_ANY_TICK)).as("in a tick that is taken").isEqualTo(ACCEPTED);
+        assertThat(save(tick + 1, now - 2000, 1, FOR_ANY_TICK))
+                .as("in a tick that is taken")
+                .isEqualTo(ACCEPTED);
         cluster.advance(20_000);
         long later = cluster.tick();
 
         assertThat(save(later, now - 2000, 1, FOR_ANY_TICK)).isEqualTo(ACCEPTED);
         assertThat(save(later, now - 1000, 2, TOO_OLD)).isEqualTo(ACCEPTED);
-        assertThat(save(later - 5, now - 2000, 1, FOR_ANY_TICK)).as("in a closed tick").isEqualTo(ACCEPTED);
+        assertThat(save(later - 5, now - 2000, 1, FOR_ANY_TICK))
+                .as("in a closed tick")
+                .isEqualTo(ACCEPTED);
         assertThat(save(later, now - 2000, 9, FOR_ANY_TICK)).isEqualTo(CONFLICT);
         assertThat(save(later, now - 2001, 1, FOR_ANY_TICK)).isEqualTo(OLDER_THAN_EARLIER);
         assertThat(save(later, now - 999, 2, TOO_OLD)).isEqualTo(LATE);
-        assertThat(cluster.await(cluster.log(0).recent(VEHICLE))).hasSize(2);
+        assertThat(cluster.replica(0, Generations.FIRST.newestGroup(0)).table().positions(VEHICLE, 0))
+                .containsOnlyKeys(tick, tick + 1);
     }
 
     @Test
@@ -89,7 +99,9 @@ class FixOrderTest {
         long[] stamps = new long[vehicles.length];
         Arrays.fill(vehicles, VEHICLE);
         Arrays.fill(stamps, Stamp.of(now - 2000, TOO_OLD));
-        long[] guesses = LongStream.range(0, vehicles.length).map(i -> vehicles.length - i).toArray();
+        long[] guesses = LongStream.range(0, vehicles.length)
+                .map(i -> vehicles.length - i)
+                .toArray();
 
         byte[] codes = cluster.await(cluster.log(0).save(11, tick + 1, vehicles, guesses, VehicleNames.NONE, stamps));
 
@@ -117,7 +129,9 @@ class FixOrderTest {
         }
         assertThat(cluster.entryBytes - before).isLessThan(alone + 200);
 
-        long[] stamps = IntStream.range(0, fleet.length).mapToLong(i -> Stamp.of(next * 1000 - i, FOR_ITS_TICK)).toArray();
+        long[] stamps = IntStream.range(0, fleet.length)
+                .mapToLong(i -> Stamp.of(next * 1000 - i, FOR_ITS_TICK))
+                .toArray();
         long last = cluster.tick() + 2;
         cluster.advance(1000);
         cluster.await(cluster.log(0).save(PositionLog.TRUSTED, last + 1, fleet, points, VehicleNames.NONE, stamps));

@@ -64,7 +64,8 @@ class NamedPositionsTest {
     void aPositionThatWasSavedByNumberGetsItsNameFromARepeatAfterTheClose() {
         var cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
         long tick = cluster.tick();
-        assertThat(cluster.await(save(cluster.log(0), tick, Long.toString(NUMBER)))).containsExactly(ACCEPTED);
+        assertThat(cluster.await(save(cluster.log(0), tick, Long.toString(NUMBER))))
+                .containsExactly(ACCEPTED);
         cluster.advance(3000);
 
         assertThat(cluster.await(save(cluster.log(1), tick, FIRST, SECOND, "van")))
@@ -72,7 +73,8 @@ class NamedPositionsTest {
 
         cluster.elect(0, 1);
         cluster.advance(3000);
-        assertThat(cluster.await(cluster.log(2).readTick(0, tick, tick)).names().name(0)).isEqualTo(FIRST);
+        assertThat(cluster.await(cluster.log(2).readTick(0, tick, tick)).names().name(0))
+                .isEqualTo(FIRST);
     }
 
     @Test

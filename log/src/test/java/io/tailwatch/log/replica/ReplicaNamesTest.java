@@ -283,7 +283,9 @@ class ReplicaNamesTest {
     void aRepeatNamesAClosedTicksPositionUnlessItsEntryIsOfAnOlderFormat(int format) {
         ShardMachine machine = machine();
         long[] van = {Names.number("van")};
-        append(machine, new Entry(START - 1, false, -1, List.of(PackedPositions.pack(START, van, new long[] {HERE}, 1))));
+        append(
+                machine,
+                new Entry(START - 1, false, -1, List.of(PackedPositions.pack(START, van, new long[] {HERE}, 1))));
         var named = PackedPositions.pack(START, van, new long[] {HERE}, 1, VehicleNames.of("van"));
         byte[] entry = new Entry(START, false, -1, List.of(named)).write();
         entry[0] = (byte) format;

@@ -104,7 +104,8 @@ class ReplicaTimesTest {
                     : sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), random.nextBoolean() ? 5 : 300)));
             sent.add(batch);
             apply(append(new Entry(sealed, false, sealed, List.of())), original, restored);
-            NumberedPositions logged = NumberedPositions.of(List.of(batch), (random.nextBoolean() ? original : restored).table());
+            NumberedPositions logged =
+                    NumberedPositions.of(List.of(batch), (random.nextBoolean() ? original : restored).table());
             byte[] reply = apply(append(new Entry(sealed, false, sealed, List.of(logged.batch()))), original, restored);
 
             long keptFrom = original.table().retainedFrom();
@@ -120,7 +121,8 @@ class ReplicaTimesTest {
 
     /** The last vehicles are seldom heard, so that what their fixes are refused for is about to expire. */
     private PackedPositions newBatch(SplittableRandom random, long sealed) {
-        long tick = sealed + (schedule.manual() && random.nextInt(40) == 0 ? 1030 + random.nextInt(3) : 1 + random.nextInt(4));
+        long tick = sealed
+                + (schedule.manual() && random.nextInt(40) == 0 ? 1030 + random.nextInt(3) : 1 + random.nextInt(4));
         int count = 1 + random.nextInt(5);
         long[] vehicles = new long[count];
         long[] points = new long[count];
@@ -133,7 +135,8 @@ class ReplicaTimesTest {
             long age = 500L * random.nextInt(vehicles[i] < 4 ? 12 : 800);
             stamps[i] = random.nextInt(20) == 0 ? Stamp.NONE : Stamp.of(tick * 1000 - age, Stamp.Kind.FOR_ANY_TICK);
         }
-        return PackedPositions.pack(tick, vehicles, points, count, VehicleNames.of(names)).withStamps(stamps);
+        return PackedPositions.pack(tick, vehicles, points, count, VehicleNames.of(names))
+                .withStamps(stamps);
     }
 
     private NavigableMap<Long, Fix> savedOf(long vehicle, long keptFrom) {
@@ -151,8 +154,10 @@ class ReplicaTimesTest {
             if (first != null) {
                 assertThat(outcome).isEqualTo(first == ACCEPTED ? REPEATED : first);
             }
-            boolean older = fix.millis > 0 && own.headMap(tick).values().stream().anyMatch(other -> other.millis > fix.millis);
-            boolean newer = own.tailMap(tick, false).values().stream().anyMatch(other -> other.millis > 0 && other.millis < fix.millis);
+            boolean older =
+                    fix.millis > 0 && own.headMap(tick).values().stream().anyMatch(other -> other.millis > fix.millis);
+            boolean newer = own.tailMap(tick, false).values().stream()
+                    .anyMatch(other -> other.millis > 0 && other.millis < fix.millis);
             Fix stored = own.get(tick);
             if (outcome == OLDER_THAN_EARLIER || outcome == NEWER_THAN_LATER) {
                 assertThat(first != null || older || newer).isTrue();
@@ -175,16 +180,24 @@ class ReplicaTimesTest {
             savedOf(vehicle, table.retainedFrom()).forEach((tick, fix) -> points.put(tick, fix.point));
             assertThat(table.positions(vehicle, 0)).isEqualTo(points);
         }
-        PositionLog.TickPositions exported = PathQuestion.positionsIn(PathQuestion.positions(0, table.sealed()).answerFrom(replica).body());
+        PositionLog.TickPositions exported = PathQuestion.positionsIn(
+                PathQuestion.positions(0, table.sealed()).answerFrom(replica).body());
         for (int i = 0; i < exported.vehicles().length; i++) {
             assertThat(savedOf(exported.vehicles()[i], 0))
-                    .containsEntry(table.sealed(), new Fix(exported.stamps().length == 0 ? 0 : Stamp.millis(exported.stamps()[i]), exported.points()[i]));
+                    .containsEntry(
+                            table.sealed(),
+                            new Fix(
+                                    exported.stamps().length == 0 ? 0 : Stamp.millis(exported.stamps()[i]),
+                                    exported.points()[i]));
         }
         byte[] found = Outcomes.all(Outcome.LATE.code()).forEachOf(earlier.count());
         table.findRepeats(earlier.vehicles(), earlier.points(), earlier.stamps(), found);
         for (int i = 0; i < found.length; i++) {
             var fix = new Fix(Stamp.millis(earlier.stamps()[i]), earlier.points()[i]);
-            assertThat(found[i] == REPEATED).isEqualTo(fix.millis > 0 && savedOf(earlier.vehicles()[i], table.retainedFrom()).containsValue(fix));
+            assertThat(found[i] == REPEATED)
+                    .isEqualTo(fix.millis > 0
+                            && savedOf(earlier.vehicles()[i], table.retainedFrom())
+                                    .containsValue(fix));
         }
     }
 
@@ -197,7 +210,8 @@ class ReplicaTimesTest {
         apply(append(new Entry(300, false, 300, List.of())), machine);
         assertThat(machine.table().retainedFrom()).isBetween(16L, 100L);
 
-        assertThat(restore(machine, new SplittableRandom(1)).table().positions(0, 0)).isEmpty();
+        assertThat(restore(machine, new SplittableRandom(1)).table().positions(0, 0))
+                .isEmpty();
     }
 
     @Test
@@ -212,23 +226,30 @@ class ReplicaTimesTest {
             var batch = PackedPositions.pack(tick, fleet, new long[fleet.length], fleet.length);
             // A tenth are overtaken.
             long[] stamps = LongStream.of(fleet)
-                    .map(vehicle -> Stamp.of(start - vehicle - ((start / 1000 + vehicle) % 10 == 0 ? 3000 : 0), Stamp.Kind.FOR_ITS_TICK))
+                    .map(vehicle -> Stamp.of(
+                            start - vehicle - ((start / 1000 + vehicle) % 10 == 0 ? 3000 : 0), Stamp.Kind.FOR_ITS_TICK))
                     .toArray();
             PackedPositions withTimes = batch.withStamps(stamps);
             assertThat(withTimes.bytes() - batch.bytes()).isLessThan(2 * fleet.length);
             boolean silent = tick >= START + 300;
             apply(append(new Entry(tick - 2, false, tick - 2, silent ? List.of() : List.of(withTimes))), timed);
             apply(append(new Entry(tick - 2, false, tick - 2, silent ? List.of() : List.of(batch))), plain);
-            mostHeap = Math.max(mostHeap, timed.table().heapBytes() - plain.table().heapBytes());
-            assertThat(timed.checkpoint().map(own -> own.state().length).orElse(0)).isLessThan(2000 + 3 * fleet.length);
+            mostHeap =
+                    Math.max(mostHeap, timed.table().heapBytes() - plain.table().heapBytes());
+            assertThat(timed.checkpoint().map(own -> own.state().length).orElse(0))
+                    .isLessThan(2000 + 3 * fleet.length);
         }
         assertThat(mostHeap / fleet.length).isBetween(64L, 100L);
-        assertThat(List.of(timed.table().extraBytes(), (long) timed.table().vehicleCount(), (long) scratch.held)).containsOnly(0L);
+        assertThat(List.of(timed.table().extraBytes(), (long) timed.table().vehicleCount(), (long) scratch.held))
+                .containsOnly(0L);
     }
 
     private byte save(ShardMachine machine, long tick, long millis) {
-        var batch = PackedPositions.pack(tick, new long[1], new long[1], 1).withStamps(new long[] {Stamp.of(millis, Stamp.Kind.FOR_ITS_TICK)});
-        return Outcomes.readAll(apply(append(new Entry(tick - 1, false, tick - 1, List.of(batch))), machine)).getFirst().outcome(0);
+        var batch = PackedPositions.pack(tick, new long[1], new long[1], 1)
+                .withStamps(new long[] {Stamp.of(millis, Stamp.Kind.FOR_ITS_TICK)});
+        return Outcomes.readAll(apply(append(new Entry(tick - 1, false, tick - 1, List.of(batch))), machine))
+                .getFirst()
+                .outcome(0);
     }
 
     /** Now and then it stops half way, and starts again from its own checkpoint. */

@@ -105,10 +105,14 @@ public final class ShardTickCodec {
     public static byte[] encodeTimes(long tick, long[] millis) {
         int frames = (millis.length + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
         long base = Arrays.stream(millis).filter(each -> each != 0).min().orElse(1) - 1;
-        ByteBuffer out = littleEndian((FRAME_BYTES + Integer.BYTES + Long.BYTES) * frames + Integer.BYTES * millis.length);
+        ByteBuffer out =
+                littleEndian((FRAME_BYTES + Integer.BYTES + Long.BYTES) * frames + Integer.BYTES * millis.length);
         for (int i = 0; i < millis.length; i++) {
             if (i % PositionBatch.MAX_SIZE == 0) {
-                out.putLong(tick).putInt(TIMES).putInt(Math.min(PositionBatch.MAX_SIZE, millis.length - i)).putLong(base);
+                out.putLong(tick)
+                        .putInt(TIMES)
+                        .putInt(Math.min(PositionBatch.MAX_SIZE, millis.length - i))
+                        .putLong(base);
             }
             out.putInt(millis[i] == 0 ? 0 : Math.toIntExact(millis[i] - base));
         }
@@ -186,7 +190,10 @@ public final class ShardTickCodec {
 
     private static void checkTimes(List<long[]> times, List<PositionBatch> batches) throws IOException {
         if (!times.isEmpty()
-                && !times.stream().map(own -> own.length).toList().equals(batches.stream().map(PositionBatch::size).toList())) {
+                && !times.stream()
+                        .map(own -> own.length)
+                        .toList()
+                        .equals(batches.stream().map(PositionBatch::size).toList())) {
             throw new IOException("it sent times that do not match its batches");
         }
     }

@@ -22,7 +22,10 @@ final class RepeatSearch {
         sought = IntStream.range(0, stamps.length)
                 .filter(i -> slots[i] != VehicleSlots.ABSENT && Stamp.namesNoTick(stamps[i]) && isRefusal(outcomes[i]))
                 .toArray();
-        oldest = Arrays.stream(sought).mapToLong(i -> Stamp.millis(stamps[i])).min().orElse(Long.MAX_VALUE);
+        oldest = Arrays.stream(sought)
+                .mapToLong(i -> Stamp.millis(stamps[i]))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static boolean isRefusal(byte code) {

@@ -80,7 +80,8 @@ final class TickTimes {
     long[] copies(int[] slots) {
         return newest == NO_TIME
                 ? Stamp.NO_STAMPS
-                : Stamp.ofCopies(Arrays.stream(saved.getAll(slots)).map(this::decode).toArray());
+                : Stamp.ofCopies(
+                        Arrays.stream(saved.getAll(slots)).map(this::decode).toArray());
     }
 
     /** What a fix like this has been refused with, or {@link #PASSES}. */

@@ -73,7 +73,11 @@ final class TimeTable {
     void store(long tick, long retainedFrom, OpenTick positions, int[] slots, long[] stamps, Run run, byte[] outcomes) {
         // The manual clock may have any number of open ticks.
         List<Neighbour> neighbours = byTick
-                .subMap(Math.max(Math.max(sealed + 1, retainedFrom), tick - TickSpans.STRAY_TICKS), true, tick + TickSpans.STRAY_TICKS, true)
+                .subMap(
+                        Math.max(Math.max(sealed + 1, retainedFrom), tick - TickSpans.STRAY_TICKS),
+                        true,
+                        tick + TickSpans.STRAY_TICKS,
+                        true)
                 .entrySet()
                 .stream()
                 .filter(each -> each.getKey() != tick)
@@ -142,7 +146,9 @@ final class TimeTable {
         int before = own.openCount();
         own.refuse(slot, refusal, millis, reach);
         openBytes += (long) SlotValues.MOST_BYTES_A_VALUE * (own.openCount() - before);
-        refusedBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()).set(slot);
+        refusedBySpan
+                .computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet())
+                .set(slot);
         return own;
     }
 
@@ -232,8 +238,9 @@ final class TimeTable {
             times.forEachRefusalBeyond(
                     tick - retainedFrom,
                     slots.limit(),
-                    (slot, refusal, millis) ->
-                            out.unsigned(refusal).unsigned(slots.vehicles()[slot]).unsigned(millis));
+                    (slot, refusal, millis) -> out.unsigned(refusal)
+                            .unsigned(slots.vehicles()[slot])
+                            .unsigned(millis));
             out.unsigned(PASSES);
         });
         out.signed(-1);

@@ -7,6 +7,7 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Futures;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import io.tailwatch.paths.store.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one shard of the other cluster in this one's log, tick by tick. Any number may do the same work. On its loop. */
@@ -94,7 +94,8 @@ final class ShardCopier {
 
     private void take(ShardTick read) {
         if (read.mark().isWhole()) {
-            List<CompletableFuture<Batch>> placed = IntStream.range(0, read.batches().size())
+            List<CompletableFuture<Batch>> placed = IntStream.range(
+                            0, read.batches().size())
                     .mapToObj(index -> CompletableFuture.supplyAsync(
                             () -> place(read, index), parts.platform().workers(Priority.SAVING)))
                     .toList();
@@ -126,7 +127,9 @@ final class ShardCopier {
             }
         }
         onPlaced.accept(points);
-        long[] stamps = read.times().isEmpty() ? Stamp.NO_STAMPS : Stamp.ofCopies(read.times().get(index));
+        long[] stamps = read.times().isEmpty()
+                ? Stamp.NO_STAMPS
+                : Stamp.ofCopies(read.times().get(index));
         return new Batch(batch.vehicles(), points, VehicleNames.of(batch.names()), stamps, leavesTheMap);
     }
 

@@ -14,15 +14,15 @@ import io.tailwatch.model.ShardTick.Mark;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.ShardTickCodec;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Origin;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import io.tailwatch.paths.store.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -112,7 +112,8 @@ public final class LogRoutes {
             this.shard = shard;
             tick = ExportRoutes.from(request);
             until = ExportRoutes.until(request);
-            takesTimes = ShardTickCodec.TIMED_MEDIA_TYPE.equals(request.request().getHeader("Accept"));
+            takesTimes =
+                    ShardTickCodec.TIMED_MEDIA_TYPE.equals(request.request().getHeader("Accept"));
             Tenure tenure = knownTenure();
             if (tenure.knownFrom() == TickClock.NEVER) {
                 throw new Refusal(503, "this cluster has no ticks yet");
@@ -174,8 +175,13 @@ public final class LogRoutes {
                 nameAllAfter(read);
             }
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> withTimes(read, saved, withNames(
-                            read, saved, ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark))),
+                    () -> withTimes(
+                            read,
+                            saved,
+                            withNames(
+                                    read,
+                                    saved,
+                                    ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark))),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
         }
@@ -184,8 +190,12 @@ public final class LogRoutes {
             if (!takesTimes || saved.stamps().length == 0) {
                 return rest;
             }
-            byte[] times = ShardTickCodec.encodeTimes(read, Arrays.stream(saved.stamps()).map(Stamp::millis).toArray());
-            return ByteBuffer.allocate(times.length + rest.length).put(times).put(rest).array();
+            byte[] times = ShardTickCodec.encodeTimes(
+                    read, Arrays.stream(saved.stamps()).map(Stamp::millis).toArray());
+            return ByteBuffer.allocate(times.length + rest.length)
+                    .put(times)
+                    .put(rest)
+                    .array();
         }
 
         private void sendPartOrSkip(Throwable failure) {

@@ -4,9 +4,9 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
-import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.model.fix.BatchTime;
 import io.tailwatch.model.fix.OwnTime;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -49,7 +49,8 @@ final class FixTimes {
      * @param shares each position's {@link OwnTime#shareOfTick}
      * @param earlierTicks how many ticks before this one may have its fixes already: 0 if the batch names its tick
      */
-    static FixTimes arrange(PositionBatch batch, long[] points, BatchTime batchTime, double[] shares, int earlierTicks) {
+    static FixTimes arrange(
+            PositionBatch batch, long[] points, BatchTime batchTime, double[] shares, int earlierTicks) {
         FixTimes times = new FixTimes(batchTime, shares);
         Stamp.Kind kind = earlierTicks == 0 ? Stamp.Kind.FOR_ITS_TICK : Stamp.Kind.FOR_ANY_TICK;
         Long2IntMap firstByVehicle = new Long2IntOpenHashMap(points.length);
@@ -85,11 +86,12 @@ final class FixTimes {
 
     /** Says whether it could. A manual clock's ticks may be too large to have times. */
     private boolean stamp(int index, Stamp.Kind kind) {
-        if (isStrict() || batchTime.tick() >= Stamp.MOST_MILLIS / batchTime.schedule().tickMillis()) {
+        if (isStrict()
+                || batchTime.tick() >= Stamp.MOST_MILLIS / batchTime.schedule().tickMillis()) {
             return false;
         }
         stamps = stamps.length == 0 ? new long[shares.length] : stamps;
-        stamps[index] = Stamp.of(batchTime.tick() * batchTime.schedule().tickMillis() + Math.round(shares[index] * (double) batchTime.schedule().tickMillis()), kind);
+        stamps[index] = Stamp.of(batchTime.millisAt(shares[index]), kind);
         return stamps[index] != Stamp.NONE;
     }
 

@@ -142,7 +142,12 @@ public final class PositionRoutes {
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
             case JSON ->
                 PositionsJson.read(body, graph, parts.config().schedule(), onTick)
-                        .place(snapper, this::runningTick, Retention.ticksKept(parts.config().schedule(), parts.config().window()));
+                        .place(
+                                snapper,
+                                this::runningTick,
+                                Retention.ticksKept(
+                                        parts.config().schedule(),
+                                        parts.config().window()));
         };
     }
 
@@ -248,7 +253,14 @@ public final class PositionRoutes {
     }
 
     private CompletableFuture<byte[]> append(long sender, CheckedPositions positions) {
-        return parts.log().save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names(), positions.times().stamps());
+        return parts.log()
+                .save(
+                        sender,
+                        positions.tick(),
+                        positions.vehicles(),
+                        positions.points(),
+                        positions.names(),
+                        positions.times().stamps());
     }
 
     /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */

@@ -114,7 +114,8 @@ class LatestPlacesTest {
 
     @Test
     void theLogGetsEachTimeAndWhetherItsFixMayBeInAnotherTick() {
-        String times = "'time':1799999996250; 'time':null; 'time':1799999998500; 'time':1799999990000; 'time':1799990000000";
+        String times =
+                "'time':1799999996250; 'time':null; 'time':1799999998500; 'time':1799999990000; 'time':1799990000000";
         long older = 1_799_999_996_250L;
         long newer = 1_799_999_998_500L;
 
