@@ -105,8 +105,8 @@ public final class ShardTickCodec {
     public static byte[] encodeTimes(long tick, long[] millis) {
         int frames = (millis.length + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
         long base = Arrays.stream(millis).filter(each -> each != 0).min().orElse(1) - 1;
-        ByteBuffer out =
-                littleEndian((FRAME_BYTES + Integer.BYTES + Long.BYTES) * frames + Integer.BYTES * millis.length);
+        byte[] bytes = new byte[(FRAME_BYTES + Integer.BYTES + Long.BYTES) * frames + Integer.BYTES * millis.length];
+        ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         for (int i = 0; i < millis.length; i++) {
             if (i % PositionBatch.MAX_SIZE == 0) {
                 out.putLong(tick)
@@ -116,7 +116,7 @@ public final class ShardTickCodec {
             }
             out.putInt(millis[i] == 0 ? 0 : Math.toIntExact(millis[i] - base));
         }
-        return out.array();
+        return bytes;
     }
 
     private static ByteBuffer batches(long tick, int count, Positions positions, int spareBytes) {
