@@ -14,10 +14,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -107,13 +109,13 @@ final class FixTimes {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        IntList sorted = new IntArrayList(rivals);
+        List<Integer> sorted = new ArrayList<>(rivals);
         sorted.sort(
                 Comparator.comparing((Integer i) -> batch.name(i) != null && !Objects.equals(batch.name(i), firstName))
                         .thenComparing(i -> !batchTime.includes(shares[i]))
                         .thenComparingDouble(i -> -shares[i]));
         for (int i = 0; i < rivals.size(); i++) {
-            origins[rivals.getInt(i)] = sorted.getInt(i);
+            origins[rivals.getInt(i)] = sorted.get(i);
         }
     }
 
