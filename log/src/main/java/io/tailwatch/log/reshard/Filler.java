@@ -125,6 +125,6 @@ public final class Filler {
     }
 
     private static List<PackedPositions> pack(long tick, TickPositions positions) {
-        return Splitter.batchesOf(new Save(tick, positions.vehicles(), positions.points(), positions.names()));
+        return Splitter.batchesOf(new Save(tick, positions.vehicles(), positions.points(), positions.names(), positions.stamps()));
     }
 }
