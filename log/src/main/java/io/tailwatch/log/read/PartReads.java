@@ -34,6 +34,7 @@ public final class PartReads {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private static final int MOST_WAITING = 64;
+    private static final Proof[] PROOFS = Proof.values();
 
     /** The earliest tick, from the replica that is furthest. */
     private static final Comparator<Part> BEST_FIRST =
@@ -139,10 +140,6 @@ public final class PartReads {
     private static Part partIn(byte[] reply) {
         var in = new ByteReader(reply);
         return new Part(
-                in.signed(),
-                LogPlace.read(in),
-                Proof.values()[in.unsignedInt()],
-                in.signed(),
-                PackedPositions.readAll(in));
+                in.signed(), LogPlace.read(in), PROOFS[in.unsignedInt()], in.signed(), PackedPositions.readAll(in));
     }
 }

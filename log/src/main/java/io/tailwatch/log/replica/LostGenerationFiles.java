@@ -117,8 +117,9 @@ public final class LostGenerationFiles {
                     tick,
                     tick,
                     PackedPositions.MAX_COUNT,
-                    (vehicles, points, names, _) ->
-                            batches.add(PackedPositions.pack(tick, vehicles, points, points.length, names)));
+                    (vehicles, points, names, stamps) ->
+                            batches.add(PackedPositions.pack(tick, vehicles, points, points.length, names)
+                                    .withStamps(stamps)));
         }
         return new Part(tick, end, proof, keptFrom, batches);
     }
