@@ -11,6 +11,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ interface OldState {
             @Nullable Long nanos) {
         @Nullable
         Sequence sequence() {
-            return stated ? null : RideRecord.sequence(topic, partition, offset);
+            return RideRecord.sequence(ends, stated, topic, partition, offset);
         }
     }
 
@@ -79,6 +80,11 @@ interface OldState {
                     read(consumer, new TopicPartition(topic, 0), sinceMillis, reader);
                 }
                 return exists;
+            } catch (TimeoutException away) {
+                throw new TimeoutException(
+                        "the brokers %s of %s do not answer, and may have the topic %s of release 0.6.0"
+                                .formatted(settings.getList(Settings.BROKERS), Settings.BROKERS, topic),
+                        away);
             }
         };
     }

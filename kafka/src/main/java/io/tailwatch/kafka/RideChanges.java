@@ -1,7 +1,5 @@
 package io.tailwatch.kafka;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.AsOf;
 import io.tailwatch.model.Change;
@@ -9,29 +7,19 @@ import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.StandingQuery;
-import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.WireQuery;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends rides' starts and ends to the cluster, which orders them. Sending any of them again is safe. Thread-safe. */
-final class RideChanges implements AutoCloseable {
-    private static final int LOOKS_AT_ONCE = 16;
-
+final class RideChanges {
     /** A like start is only a repeat within this part of a ride's longest life. A later one prolongs the ride. */
     private static final int REPEAT_WITHIN_ONE_IN = 24;
 
@@ -65,15 +53,20 @@ final class RideChanges implements AutoCloseable {
 
     private record Running(Query query, long asOf) {}
 
-    private record Sent(int index, Change change, @Nullable Running found) {}
+    private record Sent(int index, Change change, @Nullable Running found) {
+        boolean meetsItsTime() {
+            return found != null && found.asOf == change.asOf();
+        }
+    }
 
     private final TailwatchClient client;
     private final String feed;
     private final long maxMillis;
-    private final ExecutorService looks = Executors.newFixedThreadPool(LOOKS_AT_ONCE);
+    private final QueryLookups lookups;
 
-    RideChanges(Settings settings, TailwatchClient client) {
+    RideChanges(Settings settings, TailwatchClient client, QueryLookups lookups) {
         this.client = client;
+        this.lookups = lookups;
         feed = settings.getString(Settings.FEED);
         maxMillis = RidesSink.longestRide(settings).toMillis();
     }
@@ -109,8 +102,8 @@ final class RideChanges implements AutoCloseable {
         Map<Long, Running> outlived = lookUp(
                 IntStream.range(0, sent.size())
                         .filter(i -> isOvertaken(receipts.get(i)))
-                        .mapToObj(i -> attempts.get(sent.get(i).index).ride)
-                        .filter(RideRecord::ends),
+                        .filter(i -> sent.get(i).change.isEnd() || sent.get(i).meetsItsTime())
+                        .mapToObj(i -> attempts.get(sent.get(i).index).ride),
                 time);
         for (int i = 0; i < sent.size(); i++) {
             Sent one = sent.get(i);
@@ -119,7 +112,7 @@ final class RideChanges implements AutoCloseable {
                     one.index,
                     ride.ends()
                             ? ofEnd(receipts.get(i), outlived.get(one.change.id()))
-                            : ofStart(receipts.get(i), one));
+                            : ofStart(receipts.get(i), one, ride, outlived.get(one.change.id())));
         }
         return verdicts;
     }
@@ -143,7 +136,13 @@ final class RideChanges implements AutoCloseable {
         return receipt.outcome() == ChangeOutcome.SUPERSEDED || receipt.outcome() == ChangeOutcome.TOO_OLD;
     }
 
-    private static Verdict ofStart(ChangeReceipt receipt, Sent sent) {
+    private static Verdict ofStart(ChangeReceipt receipt, Sent sent, RideRecord ride, @Nullable Running outlived) {
+        if (isOvertaken(receipt)
+                && outlived != null
+                && outlived.asOf == ride.asOf()
+                && ride.likeThe(outlived.query) == null) {
+            return Verdict.refused("superseded", "the ride runs as another start with the same time states it");
+        }
         boolean isBehindARunningOne = sent.found != null && sent.found.asOf >= sent.change.asOf();
         if (receipt.outcome() == ChangeOutcome.SUPERSEDED || (isOvertaken(receipt) && isBehindARunningOne)) {
             return new Verdict(Kind.SUPERSEDED);
@@ -176,37 +175,15 @@ final class RideChanges implements AutoCloseable {
         return Verdict.refused("invalid", String.valueOf(receipt.detail()));
     }
 
-    /** By number, which also finds a query of 0.6.0 that has no name. */
     private Map<Long, Running> lookUp(Stream<RideRecord> rides, ClusterTime.Reading time)
             throws InterruptedException, ExecutionException {
-        List<Callable<Optional<StandingQuery>>> jobs = rides.map(RideRecord::number)
-                .distinct()
-                .<Callable<Optional<StandingQuery>>>map(id -> () -> newest(id))
-                .toList();
         long tick = time.schedule().tickAt(time.nowMillis());
         Map<Long, Running> running = new HashMap<>();
-        for (Future<Optional<StandingQuery>> answer : looks.invokeAll(jobs)) {
-            answer.get()
-                    .filter(one -> one.lastTick() == one.query().untilTick() && one.lastTick() > tick)
-                    .ifPresent(one -> running.put(one.query().id(), new Running(one.query(), one.asOf())));
-        }
-        return running;
-    }
-
-    private Optional<StandingQuery> newest(long id) throws InterruptedException {
-        try {
-            JsonNode reply = client.request("GET", "/v1/queries/" + id, null);
-            return Optional.of(Json.MAPPER.convertValue(reply, WireQuery.class).standing());
-        } catch (ClientException e) {
-            if (Outage.isFromTheApi(e, 404)) {
-                return Optional.empty();
+        lookups.newest(rides.map(RideRecord::number)).forEach((id, one) -> {
+            if (one.lastTick() == one.query().untilTick() && one.lastTick() > tick) {
+                running.put(id, new Running(one.query(), one.asOf()));
             }
-            throw e;
-        }
-    }
-
-    @Override
-    public void close() {
-        looks.shutdownNow();
+        });
+        return running;
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A record that starts or ends a ride. Each id is a name or a plain number.
  *
  * @param asOf Unix nanoseconds, by which the cluster orders it among the ride's records. Each delivery has the same.
- * @param sequence null if it states its time
+ * @param sequence orders it among those of its time
  * @param rider null for an end
  */
 record RideRecord(
@@ -39,10 +39,10 @@ record RideRecord(
         return new RideRecord(id, asOf, sequence, null, 0, Measure.SAME_TICK, List.of());
     }
 
-    /** For a record that states no time, since a start and its end often share a timestamp. */
-    static Sequence sequence(String topic, int partition, long offset) {
+    /** An end that states its time has none, so that it wins its tie even against a start that is repeated after it. */
+    static @Nullable Sequence sequence(boolean ends, boolean statesItsTime, String topic, int partition, long offset) {
         // A topic has at most 249 characters, and a name 256.
-        return new Sequence(Names.number(partition + " " + topic), offset);
+        return ends && statesItsTime ? null : new Sequence(Names.number(partition + " " + topic), offset);
     }
 
     RideRecord readAt(long micros) {
@@ -115,9 +115,12 @@ record RideRecord(
             }
             String id = settings.field("ride").id(source);
             long asOf = asOf(source);
-            Sequence sequence = settings.field("time").isIn(source)
-                    ? null
-                    : sequence(record.originalTopic(), record.originalKafkaPartition(), record.originalKafkaOffset());
+            Sequence sequence = sequence(
+                    ends,
+                    settings.field("time").isIn(source),
+                    record.originalTopic(),
+                    record.originalKafkaPartition(),
+                    record.originalKafkaOffset());
             if (ends) {
                 return end(id, asOf, sequence);
             }

@@ -60,6 +60,7 @@ final class RidesIntake implements Intake {
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
     private final TailwatchClient client;
+    private final QueryLookups lookups;
     private final RideChanges changes;
     private final RidesUpgrade upgrade;
     private final ClusterTime clusterTime;
@@ -85,8 +86,9 @@ final class RidesIntake implements Intake {
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient(PATIENCE);
-        changes = new RideChanges(settings, client);
-        upgrade = new RidesUpgrade(settings, client, oldState);
+        lookups = new QueryLookups(client);
+        changes = new RideChanges(settings, client, lookups);
+        upgrade = new RidesUpgrade(settings, client, lookups, oldState);
         clusterTime = new ClusterTime(settings);
     }
 
@@ -133,8 +135,8 @@ final class RidesIntake implements Intake {
         tally.logIfDue();
     }
 
-    private List<Verdict> upgrade(ClusterTime.Reading time) throws InterruptedException {
-        upgrade.runIfDue(time.nowMillis());
+    private List<Verdict> upgrade(ClusterTime.Reading time) throws InterruptedException, ExecutionException {
+        upgrade.runIfDue(time);
         return List.of();
     }
 
@@ -250,7 +252,8 @@ final class RidesIntake implements Intake {
     @Override
     public void close() {
         sender.shutdownNow();
-        changes.close();
+        upgrade.close();
+        lookups.close();
         client.close();
         clusterTime.close();
         deadLetters.close();

@@ -1,6 +1,5 @@
 package io.tailwatch.kafka;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.AsOf;
 import io.tailwatch.model.Change;
@@ -8,9 +7,9 @@ import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Sequence;
-import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.WireQuery;
+import io.tailwatch.model.StandingQuery;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -23,39 +22,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives the cluster what the rides sink of 0.6.0 kept in its {@link OldState}: the names and times of the running rides, and
  * the last hour's ends. It then sets the feed's floor below those, which also shows that this has been done.
+ *
+ * <p>The cluster may be new, or restored from a backup that lacks the topic's last changes. So it is taken to have made a
+ * start only if its own queries show that.
  */
-final class RidesUpgrade {
+final class RidesUpgrade implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RidesUpgrade.class);
 
     /** Records that the old sink had not read yet may be this much older than its newest. */
     private static final Duration OVERLAP = Duration.ofHours(1);
 
+    /** Between the old worker's clock and the cluster's. */
+    private static final Duration CLOCK_ERROR = Duration.ofMinutes(1);
+
+    /** Rides wait no longer for an upgrade that is probably not needed. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
     private static final int CHANGES_AT_ONCE = 1000;
+
+    // In place of the time at which a change was made.
+    private static final long UNSETTLED = Long.MAX_VALUE;
+    private static final long REFUSED = Long.MIN_VALUE;
 
     /**
      * What a ride's marks say.
      *
      * @param asOf no earlier mark's record overturns a change with this time
-     * @param isSettled whether the latest mark's change was made or refused. If not, its record is delivered again.
+     * @param markedMillis when the latest mark was written
+     * @param settledMillis by when its change was made. If it is {@link #UNSETTLED}, its record is delivered again.
      * @param tiedEnds the earlier ends of the latest mark's millisecond, which the cluster must know if they are read again
      */
-    private record Past(OldState.Mark latest, long asOf, boolean isSettled, List<OldState.Mark> tiedEnds) {
+    private record Past(
+            OldState.Mark latest, long asOf, long markedMillis, long settledMillis, List<OldState.Mark> tiedEnds) {
         private static final Comparator<OldState.Mark> ORDER = Comparator.<OldState.Mark>comparingLong(
                         mark -> Objects.requireNonNullElse(mark.rank(), mark.millis()))
                 .thenComparing(OldState.Mark::ends)
                 .thenComparingLong(OldState.Mark::offset);
 
-        static Past of(OldState.Mark mark) {
+        static Past of(OldState.Mark mark, long writtenMillis) {
             long asOf = TimeUnit.MILLISECONDS.toNanos(mark.millis()) + Objects.requireNonNullElse(mark.nanos(), 0L);
-            return new Past(mark, asOf, false, List.of());
+            return new Past(mark, asOf, writtenMillis, UNSETTLED, List.of());
         }
 
         Past and(Past other) {
@@ -72,34 +92,72 @@ final class RidesUpgrade {
                             && Sequence.follows(later.latest.sequence(), mark.sequence()))
                     .distinct()
                     .toList();
-            return new Past(later.latest, Math.max(later.asOf, least), later.isSettled, ends);
+            return new Past(later.latest, Math.max(later.asOf, least), later.markedMillis, later.settledMillis, ends);
         }
 
-        Past settled() {
-            return new Past(latest, asOf, true, tiedEnds);
+        Past settled(long millis) {
+            return new Past(latest, asOf, markedMillis, Math.min(settledMillis, millis), tiedEnds);
         }
     }
 
     private final TailwatchClient client;
+    private final QueryLookups lookups;
     private final OldState state;
     private final String feed;
     private final Duration longestRide;
+    private final ExecutorService background = Executors.newSingleThreadExecutor();
 
-    RidesUpgrade(Settings settings, TailwatchClient client, OldState state) {
+    RidesUpgrade(Settings settings, TailwatchClient client, QueryLookups lookups, OldState state) {
         this.client = client;
+        this.lookups = lookups;
         this.state = state;
         feed = settings.getString(Settings.FEED);
         longestRide = RidesSink.longestRide(settings);
     }
 
-    /** If it fails, it may be run again. */
-    void runIfDue(long nowMillis) throws InterruptedException {
+    /** Returns once rides may be changed. If it fails, it may be run again. */
+    void runIfDue(ClusterTime.Reading time) throws InterruptedException, ExecutionException {
         String floorPath =
                 "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20") + "/floor";
         if (client.request("GET", floorPath, null).hasNonNull("as_of")) {
             return;
         }
-        Reading reading = new Reading(runningQueries(), nowMillis - longestRide.toMillis());
+        Map<Long, StandingQuery> running = lookups.standingIn(feed);
+        if (running.values().stream().anyMatch(RidesUpgrade::isOld)) {
+            run(running, time);
+            return;
+        }
+        // At most some ends are left to tell, and their times order them however late they come.
+        try {
+            background.submit(() -> runUntilDone(time)).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException slow) {
+            LOG.info("Rides go on while the sink looks for the state topic of release 0.6.0");
+        }
+    }
+
+    private static boolean isOld(StandingQuery query) {
+        return query.asOf() == StandingQuery.NO_TIME;
+    }
+
+    private @Nullable Void runUntilDone(ClusterTime.Reading time) throws InterruptedException {
+        while (true) {
+            try {
+                run(lookups.standingIn(feed), time);
+                return null;
+            } catch (ExecutionException | RuntimeException e) {
+                if (background.isShutdown()) {
+                    return null;
+                }
+                LOG.warn("Rides go on, but the sink cannot tell whether it has to upgrade them: {}", e.toString());
+                Thread.sleep(PATIENCE.multipliedBy(12).toMillis());
+            }
+        }
+    }
+
+    private void run(Map<Long, StandingQuery> running, ClusterTime.Reading time)
+            throws InterruptedException, ExecutionException {
+        long nowMillis = time.nowMillis();
+        Reading reading = new Reading(running, time.schedule(), nowMillis - longestRide.toMillis());
         if (!state.read(nowMillis - longestRide.plus(OldState.NAMES_PERIOD).toMillis(), reading::note)) {
             return;
         }
@@ -115,25 +173,19 @@ final class RidesUpgrade {
         LOG.info("The cluster has taken over {} rides of the feed {} from the state topic", changes.size(), feed);
     }
 
-    private Map<Long, Query> runningQueries() throws InterruptedException {
-        Map<Long, Query> running = new HashMap<>();
-        for (String page = ""; page != null; ) {
-            JsonNode reply = client.request("GET", "/v1/queries" + page, null);
-            reply.required("queries")
-                    .valueStream()
-                    .map(json -> Json.MAPPER.convertValue(json, WireQuery.class).toQuery())
-                    .filter(query -> query.feed().equals(feed))
-                    .forEach(query -> running.put(query.id(), query));
-            page = reply.hasNonNull("next_after")
-                    ? "?after=" + reply.get("next_after").asText()
-                    : null;
-        }
-        return running;
+    @Override
+    public void close() {
+        background.shutdownNow();
     }
 
     /** It keeps only what bears on a running query, or lies above the floor. */
     private final class Reading {
-        private final Map<Long, Query> running;
+        private final Map<Long, StandingQuery> running;
+        private final Schedule schedule;
+
+        /** The cluster has every change that the old sink made before this. */
+        private final long knownMillis;
+
         private final Set<Long> vehicles = new HashSet<>();
         private final Map<Long, String> names = new HashMap<>();
         private final Map<Long, Past> ofRunning = new HashMap<>();
@@ -141,13 +193,25 @@ final class RidesUpgrade {
         private long floorMillis;
         private int prunedSize;
 
-        Reading(Map<Long, Query> running, long floorMillis) {
+        Reading(Map<Long, StandingQuery> running, Schedule schedule, long floorMillis)
+                throws InterruptedException, ExecutionException {
             this.running = running;
+            this.schedule = schedule;
             this.floorMillis = floorMillis;
-            for (Query query : running.values()) {
-                vehicles.add(query.rider());
-                vehicles.addAll(query.exclude());
+            for (StandingQuery one : running.values()) {
+                vehicles.add(one.query().rider());
+                vehicles.addAll(one.query().exclude());
             }
+            Stream<Long> lastAdded = running.values().stream()
+                    .filter(one -> isOld(one) && one.query().fromTick() == Query.AT_ONCE)
+                    .max(Comparator.comparingLong(StandingQuery::addedVersion))
+                    .map(one -> one.query().id())
+                    .stream();
+            knownMillis = lookups.newest(lastAdded).values().stream()
+                    .filter(RidesUpgrade::isOld)
+                    .mapToLong(one -> (one.firstTick() - 1) * schedule.tickMillis() - CLOCK_ERROR.toMillis())
+                    .findAny()
+                    .orElse(0);
         }
 
         private Map<Long, Past> pastsFor(long id) {
@@ -161,7 +225,7 @@ final class RidesUpgrade {
             if (device != null && Names.nameOf(device) != null && vehicles.contains(Names.number(device))) {
                 names.put(Names.number(device), device);
             } else if (span != null && span.feed().equals(feed)) {
-                pastsFor(span.query()).computeIfPresent(span.query(), (id, past) -> past.settled());
+                pastsFor(span.query()).computeIfPresent(span.query(), (id, past) -> past.settled(writtenMillis));
             } else if (mark != null
                     && (mark.sink() == null || mark.sink().feed().equals(feed))) {
                 note(mark, writtenMillis);
@@ -173,11 +237,13 @@ final class RidesUpgrade {
             if (mark.refusedMillis() != null) {
                 pastsFor(id)
                         .computeIfPresent(
-                                id, (same, past) -> past.latest.offset() == mark.offset() ? past.settled() : past);
+                                id,
+                                (same, past) -> past.latest.offset() == mark.offset() ? past.settled(REFUSED) : past);
                 return;
             }
-            pastsFor(id).merge(id, Past.of(mark), Past::and);
-            floorMillis = Math.max(floorMillis, Math.min(mark.millis(), writtenMillis) - OVERLAP.toMillis());
+            pastsFor(id).merge(id, Past.of(mark, writtenMillis), Past::and);
+            long millis = Math.min(mark.millis(), Math.min(writtenMillis, knownMillis));
+            floorMillis = Math.max(floorMillis, millis - OVERLAP.toMillis());
             if (ofOthers.size() > 2 * prunedSize) {
                 ofOthers.values().removeIf(this::isBelowTheFloor);
                 prunedSize = ofOthers.size();
@@ -188,24 +254,49 @@ final class RidesUpgrade {
             return past.asOf <= TimeUnit.MILLISECONDS.toNanos(floorMillis);
         }
 
-        List<Change> changes() {
+        List<Change> changes() throws InterruptedException, ExecutionException {
+            ofOthers.values().removeIf(this::isBelowTheFloor);
+            Map<Long, StandingQuery> doubted = lookups.newest(Stream.of(ofRunning, ofOthers)
+                    .flatMap(pasts -> pasts.entrySet().stream())
+                    .filter(ride -> isInDoubt(ride.getValue()))
+                    .map(Map.Entry::getKey));
             List<Change> changes = new ArrayList<>();
             ofRunning.forEach((id, past) -> {
-                changes.add(past.latest.ends() ? end(past) : start(Objects.requireNonNull(running.get(id)), past));
-                past.tiedEnds.forEach(mark -> changes.add(end(Past.of(mark))));
+                Query named = named(Objects.requireNonNull(running.get(id)).query(), past.latest.id());
+                if (past.latest.ends()) {
+                    // Until it has a time, a query counts as of when it was added, which a lagging sink did after its
+                    // end.
+                    changes.add(Change.start(named, AsOf.instant(past.asOf - 1)));
+                    changes.add(end(past));
+                } else {
+                    changes.add(start(named, past, isSettledHere(past, doubted.get(id), StandingQuery::firstTick)));
+                }
+                past.tiedEnds.forEach(mark -> changes.add(end(Past.of(mark, past.markedMillis))));
             });
             // A settled start without a query was refused, or its ride was ended over HTTP.
-            ofOthers.values().stream()
-                    .filter(past -> (past.latest.ends() || past.isSettled) && !isBelowTheFloor(past))
-                    .forEach(past -> changes.add(end(past)));
+            ofOthers.forEach((id, past) -> {
+                if (past.latest.ends() || isSettledHere(past, doubted.get(id), StandingQuery::lastTick)) {
+                    changes.add(end(past));
+                }
+            });
             return changes;
         }
 
+        private boolean isInDoubt(Past past) {
+            return !past.latest.ends() && past.settledMillis != UNSETTLED && past.settledMillis >= knownMillis;
+        }
+
+        /** In doubt, that tick of the id's newest query must show that the cluster was there after the mark. */
+        private boolean isSettledHere(Past past, @Nullable StandingQuery newest, ToLongFunction<StandingQuery> tick) {
+            return isInDoubt(past)
+                    ? newest != null && isOld(newest) && tick.applyAsLong(newest) >= schedule.tickAt(past.markedMillis)
+                    : past.settledMillis != UNSETTLED;
+        }
+
         /** A start that is delivered again may differ from the query, and must then replace it. So this comes just before it. */
-        private Change start(Query query, Past past) {
-            Query named = named(query, past.latest.id());
+        private Change start(Query named, Past past, boolean isSettled) {
             Sequence sequence = past.latest.sequence();
-            if (past.isSettled) {
+            if (isSettled) {
                 return Change.start(named, AsOf.instant(past.asOf)).at(sequence);
             }
             return sequence == null || sequence.offset() == 0

@@ -119,6 +119,36 @@ class RidesIntakeTest {
     }
 
     @Test
+    void aStartCorrectsOneWithItsTimeAndTheirEndStillWins() throws InterruptedException {
+        String time = ",'time':" + now / 1000;
+        write(1, "start", now, time);
+        write(1, "start", now, time + ",'exclude':[7]");
+        write(2, "start", now, time);
+        write(2, "end", now, time);
+        write(2, "start", now, time + ",'k':3");
+        worker.drain();
+        StandingQuery corrected = query(1);
+        assertThat(corrected.query().exclude()).containsExactly(7L);
+        assertThat(worker.refusals).isEmpty();
+
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running().values()).containsExactly(corrected);
+    }
+
+    @Test
+    void aStartThatDiffersFromItsTieInAnotherPartitionIsADeadLetter() throws InterruptedException {
+        String start = "{'ride':1,'event':'start','rider':%d,'time':%d}";
+        worker.write(0, now, "first", start.formatted(5, now));
+        worker.drain();
+        worker.write(1, now, "same", start.formatted(5, now));
+        worker.write(1, now, "other", start.formatted(6, now));
+        worker.drain();
+
+        assertThat(worker.refusals).isEqualTo(Map.of("other", "superseded"));
+    }
+
+    @Test
     void aRepeatMayListItsExclusionsInAnotherOrder() throws InterruptedException {
         write(1, "start", now - 9000, ",'exclude':['cab',7,'van']");
         worker.drain();

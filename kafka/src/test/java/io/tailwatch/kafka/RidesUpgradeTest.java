@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has the queries of an earlier release's sink, and the state topic its marks. */
@@ -115,9 +117,78 @@ class RidesUpgradeTest {
         mark(false, now, false, "");
         if (wasMade) {
             span();
+            run(now);
+            cluster.queries.endOverHttp(TRIP, now / 1000 + 1);
         }
 
         assertThat(upgrade() == null).isEqualTo(wasMade);
+    }
+
+    private void runAnother(long addedMillis) {
+        cluster.queries.addOverHttp(
+                new Query(2, 5, 10, "kafka", List.of(), Query.AT_ONCE, now / 1000 + 86_400), addedMillis / 1000 + 1);
+    }
+
+    private void makeAStart(long millis, String more) {
+        state.writtenMillis = millis;
+        write("start", ",'time':" + millis + more);
+        mark(false, millis, true, "");
+        span();
+    }
+
+    @Test
+    void aLaterQueryShowsThatTheClusterHadARideThatItHasForgotten() throws InterruptedException {
+        makeAStart(now - 600_000, "");
+        runAnother(now);
+
+        assertThat(upgrade()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, true", "5000, false", "7200000, true", "7200000, false"})
+    void aRideThatARestoredOrNewClusterLacksIsStarted(long agoMillis, boolean isRestored) throws InterruptedException {
+        if (isRestored) {
+            runAnother(now - agoMillis - 1000);
+        }
+        makeAStart(now - agoMillis, "");
+        state.writtenMillis = now;
+        state.add("'ride':{'id':'3','ends':true,'millis':%d,'stated':true,'topic':'topic','partition':1,'offset':0}"
+                .formatted(now));
+
+        assertThat(upgrade()).isNotNull();
+    }
+
+    @Test
+    void alsoIfTheBackupHasAnEarlierRideOfItsId() throws InterruptedException {
+        run(now - 60_000);
+        cluster.queries.endOverHttp(TRIP, now / 1000 - 30);
+        makeAStart(now, "");
+
+        assertThat(upgrade()).isNotNull();
+    }
+
+    @Test
+    void aReplacementThatTheBackupLacksIsMade() throws InterruptedException {
+        run(now - 60_000);
+        makeAStart(now, ",'k':3");
+
+        assertThat(Objects.requireNonNull(upgrade()).query().k()).isEqualTo(3);
+    }
+
+    @Test
+    void withNoOldQueryRidesGoOnWhileTheBrokersAreAwayAndTheEndsAreToldLater() throws InterruptedException {
+        mark(true, now, true, "");
+        state.brokers = new CountDownLatch(1);
+        Settings settings = cluster.settings(RidesSink.definition(), Map.of());
+        try (StubWorker worker = new StubWorker(1, context -> new RidesIntake(settings, context, state))) {
+            worker.write(0, now, "", "{'ride':'trip','event':'start','rider':5,'time':%d}".formatted(now - 1));
+            worker.write(0, now, "", "{'ride':2,'event':'start','rider':5}");
+            worker.drain();
+            state.brokers.countDown();
+            worker.runUntil(() -> !cluster.queries.running().containsKey(TRIP));
+        }
+
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
     }
 
     @Test
@@ -163,7 +234,7 @@ class RidesUpgradeTest {
         assertThat(cluster.queries.received())
                 .anyMatch(change -> change.id() == TRIP
                         && change.isEnd()
-                        && RideRecord.sequence("topic", 0, 0).equals(change.sequence()));
+                        && Objects.equals(RideRecord.sequence(true, false, "topic", 0, 0), change.sequence()));
     }
 
     @Test

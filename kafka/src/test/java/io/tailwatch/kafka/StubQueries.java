@@ -25,6 +25,7 @@ final class StubQueries {
             @Nullable String name, long asOf, @Nullable Sequence sequence, boolean ended) {}
 
     private final Map<Long, StandingQuery> running = new HashMap<>();
+    private final Map<Long, StandingQuery> endedOverHttp = new HashMap<>();
     private final Map<Long, Row> rows = new HashMap<>();
     private long floor = StandingQuery.NO_TIME;
     private long version;
@@ -54,12 +55,23 @@ final class StubQueries {
     }
 
     synchronized void addOverHttp(Query query) {
-        running.put(query.id(), new StandingQuery(query, 0, query.untilTick(), ++version));
+        addOverHttp(query, 0);
+    }
+
+    synchronized void addOverHttp(Query query, long firstTick) {
+        running.put(query.id(), new StandingQuery(query, firstTick, query.untilTick(), ++version));
+    }
+
+    /** It stays known. */
+    synchronized void endOverHttp(long id, long lastTick) {
+        StandingQuery was = running.get(id);
+        endedOverHttp.put(id, new StandingQuery(was.query(), was.firstTick(), lastTick, was.addedVersion()));
+        endOverHttp(id);
     }
 
     synchronized void endOverHttp(long id) {
         running.remove(id);
-        rows.computeIfPresent(id, (same, row) -> new Row(row.name, row.asOf, row.sequence, true));
+        rows.computeIfPresent(id, (same, row) -> new Row(row.name, row.asOf, null, true));
     }
 
     /** As an hour later. */
@@ -87,7 +99,7 @@ final class StubQueries {
 
     synchronized Reply show(long id) {
         looks++;
-        StandingQuery query = running.get(id);
+        StandingQuery query = running.getOrDefault(id, endedOverHttp.get(id));
         return query == null
                 ? new Reply(404, Map.of("error", "there is no query " + id))
                 : new Reply(200, WireQuery.shown(query));
