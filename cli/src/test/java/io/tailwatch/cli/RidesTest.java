@@ -3,6 +3,7 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.Subscription;
@@ -176,6 +177,21 @@ class RidesTest {
         client.raiseFloor(Query.DEFAULT_FEED, before);
         assertThat(apply(Change.start(Query.of(8, 1, 1), before))).containsExactly(ChangeOutcome.TOO_OLD);
         assertThat(client.request("GET", "/v1/queries", null).get("queries")).isEmpty();
+    }
+
+    @Test
+    void aListingCanBePostedBackThoughAQueryWasReplaced() throws Exception {
+        play(0);
+        client.replaceQuery(client.addQuery(Query.of("ride", "1", 1)), Query.of("ride", "2", 1));
+        JsonNode listing = client.request("GET", "/v1/queries", null).get("queries");
+        String end = "/v1/queries/ride?unchanged_since="
+                + client.request("GET", "/v1/queries/version", null).get("version");
+
+        assertThat(client.request("POST", "/v1/queries", List.of(Map.of("query", 8, "rider", 1), listing.get(0)))
+                        .findValuesAsText("query"))
+                .containsExactly("8", listing.get(0).get("query").asText());
+        assertThat(plain("DELETE", end, "")).isEqualTo(200);
+        assertThat(plain("POST", "/v1/queries", listing.toString())).isEqualTo(428);
     }
 
     @Test

@@ -36,16 +36,12 @@ final class Admission {
                     + (rowsPercent == 0 ? "" : ". The ids of the last hour take %d%% of it".formatted(rowsPercent)));
         }
         if (draft.rows.areKept()) {
-            fresh.forEach(query -> requireRoomInId(table, query.id()));
+            fresh.forEach(query -> requireRoomInId(draft, query.id()));
         }
     }
 
-    private static void requireRoomInId(QueryTable table, long id) {
-        long bytes = 0;
-        for (StoredQuery life : table.lives(id)) {
-            bytes += life.load(Query.FOREVER, 1).tableBytes();
-        }
-        if (bytes > MOST_BYTES_OF_AN_ID) {
+    private static void requireRoomInId(Draft draft, long id) {
+        if (draft.bytesOf(id) > MOST_BYTES_OF_AN_ID) {
             throw full("the id %d has had too many queries lately; use another".formatted(id));
         }
     }

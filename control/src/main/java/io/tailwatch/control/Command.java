@@ -149,10 +149,18 @@ public sealed interface Command {
             boolean noted)
             implements Command {}
 
-    /** Ordered changes in {@link QueryCodec} form, each of which applies or not by itself. */
-    record ApplyChanges(long nowTick, byte[] changes, QueryLimit limit) implements Command {}
+    /** Ordered changes in {@link QueryCodec} form. Each applies or not by itself, unless a version refuses them all. */
+    record ApplyChanges(
+            long nowTick,
+            byte[] changes,
+            QueryLimit limit,
+            @Nullable Long unchangedSince) implements Command {
+        public ApplyChanges(long nowTick, byte[] changes, QueryLimit limit) {
+            this(nowTick, changes, limit, null);
+        }
+    }
 
-    /** Starts in {@link QueryCodec} form, of which all apply or none. The version is for those that have no time. */
+    /** Starts in {@link QueryCodec} form, of which all apply or none. */
     record StartAll(long nowTick, byte[] starts, long unchangedSince, QueryLimit limit) implements Command {}
 
     /** Raises a feed's floor, and gives that time to the first so many of its queries after that id that have none. */

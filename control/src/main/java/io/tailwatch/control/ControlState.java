@@ -128,7 +128,7 @@ record ControlState(
         List<Long> recentlyFixed =
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
-        Rows rows = format >= FIRST_WITH_ROWS ? Rows.read(in) : Rows.NOT_KEPT;
+        Rows rows = format >= FIRST_WITH_ROWS ? Rows.read(in, format >= FIRST_WITH_RULES) : Rows.NOT_KEPT;
         QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());

@@ -4,7 +4,9 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class Draft {
     QueryTable queries;
     Rows rows;
     CopyProgress copied;
+    private final Map<Long, Long> bytesOfIds = new HashMap<>();
 
     Draft(ControlState before) {
         manual = before.manual();
@@ -140,8 +143,9 @@ final class Draft {
         long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, clusterState.firstNamed());
         long wanted = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());
         // An end that was put off leaves its query a tick that is not fixed yet.
-        return queries.lives(query.id()).stream()
+        return queries.newestFirst(query.id())
                 .filter(StoredQuery::hasTicks)
+                .limit(1)
                 .mapToLong(life -> life.lastTick() + 1)
                 .reduce(wanted, Math::max);
     }
@@ -149,12 +153,33 @@ final class Draft {
     /** One that has just replaced another has not begun, but its ride has. */
     boolean isRunning(StoredQuery query, long earliestTick) {
         return query.firstTick() <= earliestTick
-                && queries.lives(query.id()).stream().anyMatch(life -> life.covers(earliestTick - 1));
+                && queries.newestFirst(query.id())
+                        .filter(StoredQuery::hasTicks)
+                        .takeWhile(life -> life.lastTick() >= earliestTick - 1)
+                        .anyMatch(life -> life.covers(earliestTick - 1));
+    }
+
+    /** What the id's queries take in the table. It is counted once in a command, which can add only a few that stay. */
+    long bytesOf(long id) {
+        if (queries.newest(id) == null) {
+            return 0;
+        }
+        if (rules == 0) {
+            bytesOfIds.remove(id);
+        }
+        return bytesOfIds.computeIfAbsent(
+                id,
+                _ -> queries.lives(id).stream()
+                        .mapToLong(life -> life.load(Query.FOREVER, 1).tableBytes())
+                        .sum());
     }
 
     void start(Query query, long addedVersion, long firstTick, long asOf) {
         Row before = rows.areKept() ? row(query.id()) : null;
         queries = queries.adding(query, addedVersion, firstTick, asOf);
+        if (rules > 0) {
+            queries = queries.thinning(query.id());
+        }
         if (before != null) {
             rows = rows.keeping(
                     before.starting().named(Row.fingerprintOf(query.names().query())));
@@ -165,14 +190,15 @@ final class Draft {
     void end(StoredQuery query, long tick) {
         queries = queries.deleting(query, tick);
         noteEnd(query.id(), null);
+        UntimedChanges.note(this, query.id());
     }
 
     /** Also if no query has the id, since the request that adds it may still be on its way. */
     void noteEnd(long id, @Nullable String name) {
         if (rows.areKept()) {
             Row row = row(id);
-            rows = rows.keeping(
-                    row == null ? Row.blank(id, Row.Use.NONE).named(Row.fingerprintOf(name)) : row.ending());
+            row = row == null ? Row.blank(id, Row.Use.NONE).named(Row.fingerprintOf(name)) : row.ending();
+            rows = rows.keeping(rules == 0 ? row : row.withoutLasts());
         }
     }
 

@@ -87,13 +87,15 @@ record FeedTable(SortedTree<FeedRow> rows, int size, long bytes, String sweptThr
                         .signed(row.floor())
                         .signed(row.firstEnd())
                         .signed(row.keptUntil())
+                        .signed(row.endedAt())
                         .signed(row.changed()));
     }
 
-    static FeedTable read(ByteReader in) {
+    static FeedTable read(ByteReader in, boolean hasEndTimes) {
         FeedTable table = new FeedTable(EMPTY.rows, 0, 0, in.text());
         for (int left = in.unsignedInt(); left > 0; left--) {
-            table = table.with(new FeedRow(in.text(), in.signed(), in.signed(), in.signed(), in.signed()));
+            table = table.with(new FeedRow(
+                    in.text(), in.signed(), in.signed(), in.signed(), hasEndTimes ? in.signed() : 0, in.signed()));
         }
         return table;
     }

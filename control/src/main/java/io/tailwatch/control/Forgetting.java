@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Drops old queries, changes, rows and generations, a bounded number with each command. */
@@ -44,10 +45,9 @@ final class Forgetting {
         if (!rows.areKept()) {
             return;
         }
-        List<StoredQuery> lives = table.lives(query.id());
         Row stored = rows.stored(query.id());
-        Row row = stored == null ? Row.of(lives) : stored;
-        row = lives.getFirst().generation() == query.generation() ? row.forgettingFirst() : row;
+        Row row = stored == null ? Row.of(Objects.requireNonNull(table.newest(query.id())), table) : stored;
+        row = table.before(query) == null ? row.forgettingFirst() : row;
         draft.rows = stored == null || !query.deleted() ? rows.keeping(row) : rows.with(row);
     }
 
@@ -58,7 +58,7 @@ final class Forgetting {
     static void ofRows(Draft draft) {
         boolean isBeingRestored = draft.tenure().role() == Tenure.Role.FOLLOWING && draft.fixedThrough() < 0;
         if (!isBeingRestored && !draft.rows.restored().isRecentAt(draft.rows.now())) {
-            draft.rows = draft.rows.sweeping(draft.queries, draft.version);
+            draft.rows = draft.rows.sweeping(draft.queries, draft.version, draft.rules > 0);
         }
     }
 

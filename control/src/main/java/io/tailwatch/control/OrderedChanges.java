@@ -46,8 +46,20 @@ final class OrderedChanges {
 
     CommandReply applyEach(Command.ApplyChanges command) {
         List<ChangeReceipt> receipts = new ArrayList<>();
-        QueryCodec.decodeChanges(command.changes()).forEach(change -> receipts.add(apply(change)));
+        List<Change> changes = QueryCodec.decodeChanges(command.changes());
+        requireUnchanged(changes, Objects.requireNonNullElse(command.unchangedSince(), QueryBook.PLAIN));
+        changes.forEach(change -> receipts.add(apply(change)));
         return CommandReply.applied(draft.version, receipts);
+    }
+
+    /** A version holds beside a time. Only the repeat of a change that is still in force passes it. */
+    private void requireUnchanged(List<Change> changes, long since) {
+        if (since != QueryBook.PLAIN) {
+            VersionedChange versioned = new VersionedChange(draft, since);
+            changes.stream()
+                    .filter(change -> change.asOf() != StandingQuery.NO_TIME && !new Attempt(change).isRepeat())
+                    .forEach(versioned::requireUnchanged);
+        }
     }
 
     CommandReply startAll(Command.StartAll command) {
@@ -55,6 +67,9 @@ final class OrderedChanges {
         if (starts.stream().distinct().count()
                 > starts.stream().mapToLong(Change::id).distinct().count()) {
             throw new ChangeException(Kind.CONFLICT, "a query is given twice, and differs");
+        }
+        if (draft.rules > 0) {
+            requireUnchanged(starts, command.unchangedSince());
         }
         Draft.Savepoint before = draft.savepoint();
         List<Query> untimed = starts.stream()
@@ -186,16 +201,42 @@ final class OrderedChanges {
                 return applied();
             }
             if (row != null && (asOf < row.asOf() || (asOf == row.asOf() && !winsTheTie(row)))) {
-                return superseded();
+                return superseded("its last change is as of " + AsOf.format(row.asOf()));
             }
             if (standing != null && !standing.feed().equals(feed)) {
                 remember(Row.NO_NAME);
                 return ChangeReceipt.refused(id, ChangeOutcome.OTHER_FEED, "a query of another feed has this id");
             }
             if (draft.rows.hasOther(id, fingerprint, feed, asOf) && (query != null || !hasOwnTime())) {
-                return superseded();
+                return superseded("it has had a change that is no older");
+            }
+            long untimed = draft.rules == 0 ? StandingQuery.NO_TIME : lastUntimed();
+            if (UntimedChanges.precedes(asOf, untimed)) {
+                if (query == null) {
+                    requireRoomForNewRow();
+                    date(id, Row.NO_NAME, feed, asOf, LastChanges.NONE, true);
+                }
+                return superseded("it was changed with no as_of at " + AsOf.format(untimed));
             }
             return query == null ? end() : start(query);
+        }
+
+        /** The time of the last change that had none, if this one would undo it. */
+        private long lastUntimed() {
+            if (query == null && standing == null) {
+                return StandingQuery.NO_TIME;
+            }
+            long last = UntimedChanges.lastNoted(draft, id);
+            if (query != null && !restates(query)) {
+                last = Math.max(last, draft.rows.feeds().of(feed).endedAt());
+            }
+            return newest == null || (query != null && restates(query))
+                    ? last
+                    : Math.max(last, UntimedChanges.additionOf(draft, newest));
+        }
+
+        private boolean restates(Query wanted) {
+            return newest != null && !newest.deleted() && newest.hasBodyOf(wanted);
         }
 
         /** The row's, if this change has their time and they can order it. */
@@ -274,7 +315,7 @@ final class OrderedChanges {
             if (isUnderFloor && tied() == null) {
                 return tooOld();
             }
-            if (newest != null && !newest.deleted() && newest.hasBodyOf(wanted)) {
+            if (newest != null && restates(wanted)) {
                 StoredQuery restated = newest.restated(wanted.names(), asOf);
                 if (!restated.names().equals(newest.names()) || newest.asOf() == StandingQuery.NO_TIME) {
                     Admission.requireRoomForRow(draft, id, limit);
@@ -321,14 +362,15 @@ final class OrderedChanges {
                     id, ChangeOutcome.APPLIED, null, now != null && now.feed().equals(feed) ? now : null);
         }
 
-        private ChangeReceipt superseded() {
-            if (row == null || !row.orders(feed) || row.asOf() < asOf) {
+        private ChangeReceipt superseded(String cause) {
+            Row own = draft.rows.stored(id);
+            if (own == null || !own.orders(feed) || own.asOf() < asOf) {
                 remember(Row.NO_NAME);
             }
             return receipt(
                     id,
                     ChangeOutcome.SUPERSEDED,
-                    "this id has had a change with the same or a later as_of",
+                    "as_of %s is too early for this id: %s".formatted(AsOf.format(asOf), cause),
                     standing != null && standing.feed().equals(feed) ? standing : null);
         }
 
@@ -336,8 +378,10 @@ final class OrderedChanges {
             return ChangeReceipt.refused(
                     id,
                     ChangeOutcome.TOO_OLD,
-                    "as_of must be after the feed's floor, %s, since earlier changes have been forgotten"
-                            .formatted(AsOf.format(draft.rows.feeds().floor(feed))));
+                    "as_of %s must be after the feed's floor, %s, since earlier changes have been forgotten"
+                            .formatted(
+                                    AsOf.format(asOf),
+                                    AsOf.format(draft.rows.feeds().floor(feed))));
         }
 
         /** A change that the id's own row does not cover must stay refused once that row has gone. */

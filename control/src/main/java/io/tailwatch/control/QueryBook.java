@@ -102,9 +102,12 @@ public interface QueryBook {
     /** Applies the changes in order, each by itself, and gives a receipt for each. All of them have a time. */
     CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes);
 
+    /** One change that has a time. If it also names a version, a change since then makes it fail with {@code OVERTAKEN}. */
+    CompletableFuture<ChangeReceipt> apply(Change change, long unchangedSince);
+
     /**
-     * Applies all of the starts or none. Those whose time is {@link StandingQuery#NO_TIME} are {@link #add added} under
-     * the version. One that is superseded or too old fails with {@code OVERTAKEN}, and one whose time is over an hour ahead with a {@code BadInputException}.
+     * Applies all of the starts or none, under the version. Those whose time is {@link StandingQuery#NO_TIME} are
+     * {@link #add added}. One that is superseded or too old fails with {@code OVERTAKEN}, and one whose time is over an hour ahead with a {@code BadInputException}.
      */
     CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince);
 

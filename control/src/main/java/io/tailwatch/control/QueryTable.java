@@ -9,11 +9,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ final class QueryTable {
      * one close of many ticks, then still gets a result for each of its ticks.
      */
     static final int SPARE_ENDED = 10_000;
+
+    /** Part of the log's format. */
+    private static final int NEWEST_KEPT = 16;
 
     private static final long NO_TICK = Long.MIN_VALUE;
 
@@ -125,6 +130,20 @@ final class QueryTable {
     @Nullable
     StoredQuery newest(long id) {
         return byId.lastIn(query -> Long.compare(query.id(), id));
+    }
+
+    /** Of the same id. */
+    @Nullable
+    StoredQuery before(StoredQuery later) {
+        return byId.lastIn(query -> query.id() != later.id()
+                ? Long.compare(query.id(), later.id())
+                : query.generation() < later.generation() ? 0 : 1);
+    }
+
+    /** An id may have thousands, and this reads only as many as are asked for. */
+    Stream<StoredQuery> newestFirst(long id) {
+        StoredQuery newest = newest(id);
+        return newest == null ? Stream.empty() : Stream.iterate(newest, Objects::nonNull, this::before);
     }
 
     OptionalLong idAfter(long id) {
@@ -301,6 +320,20 @@ final class QueryTable {
         next.put(StoredQuery.of(
                 new QueryFile.Life(query, addedVersion, firstTick, query.untilTick(), false, asOf),
                 earlier == null ? 0 : earlier.generation() + 1));
+        return next;
+    }
+
+    /**
+     * To be called after each addition. A backlog may replace a query thousands of times within a tick. Of the queries that
+     * so never had a tick, an id keeps only its oldest, and those among its newest few.
+     */
+    QueryTable thinning(long id) {
+        StoredQuery passed = newestFirst(id).skip(NEWEST_KEPT).findFirst().orElse(null);
+        if (passed == null || passed.hasTicks() || before(passed) == null) {
+            return this;
+        }
+        QueryTable next = new QueryTable(this);
+        next.remove(passed);
         return next;
     }
 

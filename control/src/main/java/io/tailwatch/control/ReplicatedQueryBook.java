@@ -195,6 +195,15 @@ public final class ReplicatedQueryBook implements QueryBook {
         return apply(changes, new ArrayList<>(changes.size()));
     }
 
+    @Override
+    public CompletableFuture<ChangeReceipt> apply(Change change, long unchangedSince) {
+        byte[] encoded = QueryCodec.encodeChanges(List.of(change));
+        return whenSureOfTime()
+                .thenCompose(
+                        _ -> control.commit(new Command.ApplyChanges(nowTick(), encoded, limit.get(), unchangedSince)))
+                .thenApply(reply -> reply.receipts().getFirst());
+    }
+
     /** A few at a time, from the first that has no receipt, so that many changes hold up no other entry. */
     private CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes, List<ChangeReceipt> receipts) {
         if (receipts.size() == changes.size()) {

@@ -2,7 +2,6 @@ package io.tailwatch.control;
 
 import io.tailwatch.model.Names;
 import io.tailwatch.model.StandingQuery;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,9 @@ public record Row(
 
     static final long NO_NAME = 0;
 
+    /** As the feed of an {@link Use#OTHER} row: it has the time of {@link UntimedChanges}. No feed may have this name. */
+    static final String UNTIMED = ".";
+
     /** No network or proxy holds a request for longer. Part of the log's format. */
     static final long KEPT_SECONDS = 3600;
 
@@ -50,9 +52,8 @@ public record Row(
     }
 
     /** What an id's queries imply. Most ids have had one, which stands, and then no row is stored. */
-    static Row of(List<StoredQuery> lives) {
-        StoredQuery newest = lives.getLast();
-        return blank(newest.id(), lives.size() == 1 ? Use.FIRST : Use.LATER)
+    static Row of(StoredQuery newest, QueryTable table) {
+        return blank(newest.id(), table.before(newest) == null ? Use.FIRST : Use.LATER)
                 .named(fingerprintOf(newest.names().query()));
     }
 
@@ -98,6 +99,11 @@ public record Row(
     /** An end with no time counts as one at the row's time. */
     Row ending() {
         return at(feed, asOf, lasts, true);
+    }
+
+    /** No start of the row's time can follow. */
+    Row withoutLasts() {
+        return at(feed, asOf, LastChanges.NONE, ended);
     }
 
     /** For an hour after both that second and its own time. */

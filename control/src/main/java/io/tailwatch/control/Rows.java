@@ -4,6 +4,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Rows(boolean areKept, long now, long sweptAt, Restored restored, RowTable ids, FeedTable feeds) {
     static final Rows NOT_KEPT = new Rows(false, 0, 0, Restored.NEVER, RowTable.EMPTY, FeedTable.EMPTY);
+
+    // Both are part of the log's format.
+    private static final long FEEDLESS_KEPT_SECONDS = 86_400;
+    private static final int MOST_SPARED_IN_A_SWEEP = 64;
 
     /** A leader whose clock is behind must not shorten a row's hour. */
     Rows at(long second, boolean isSure) {
@@ -35,8 +40,8 @@ record Rows(boolean areKept, long now, long sweptAt, Restored restored, RowTable
         if (stored != null) {
             return stored;
         }
-        List<StoredQuery> lives = queries.lives(id);
-        return lives.isEmpty() ? null : Row.of(lives);
+        StoredQuery newest = queries.newest(id);
+        return newest == null ? null : Row.of(newest, queries);
     }
 
     @Nullable
@@ -80,17 +85,33 @@ record Rows(boolean areKept, long now, long sweptAt, Restored restored, RowTable
                         && row.asOf() >= asOf);
     }
 
-    /** Forgets some of the rows that have had their hour, and raises their feeds' floors. */
-    Rows sweeping(QueryTable queries, long version) {
+    /**
+     * Forgets some of the rows that have had their hour, and raises their feeds' floors.
+     *
+     * @param sparesFeedless whether an end that has no feed is kept for a day if it can be, since it raises every floor
+     */
+    Rows sweeping(QueryTable queries, long version, boolean sparesFeedless) {
         List<Row> forgotten = new ArrayList<>();
         RowTable rest = ids.sweeping(row -> row.keptUntil() < now
                 && (row.use() == Row.Use.OTHER || queries.newest(row.id()) == null)
                 && forgotten.add(row));
         FeedTable floors = feeds.sweeping(now, version);
+        Rows next = with(rest);
+        int spared = 0;
         for (Row row : forgotten) {
-            floors = floors.raising(row.feed(), row.asOf(), version);
+            if (sparesFeedless && spared < MOST_SPARED_IN_A_SWEEP && isFeedlessAndRecent(row)) {
+                next = next.withOther(row.id(), Row.NO_NAME, row.feed(), row.asOf());
+                spared++;
+            } else if (!row.feed().equals(Row.UNTIMED)) {
+                floors = floors.raising(row.feed(), row.asOf(), version);
+            }
         }
-        return with(rest).with(floors);
+        return next.with(floors);
+    }
+
+    private boolean isFeedlessAndRecent(Row row) {
+        return row.orders(QueryBook.ANY_FEED)
+                && TimeUnit.NANOSECONDS.toSeconds(row.asOf()) + FEEDLESS_KEPT_SECONDS > now;
     }
 
     Rows with(RowTable changed) {
@@ -112,13 +133,13 @@ record Rows(boolean areKept, long now, long sweptAt, Restored restored, RowTable
         feeds.write(out);
     }
 
-    static Rows read(ByteReader in) {
+    static Rows read(ByteReader in, boolean hasEndTimes) {
         return new Rows(
                 in.unsigned() == 1,
                 in.signed(),
                 in.signed(),
                 new Restored(in.signed(), in.signed()),
                 RowTable.read(in),
-                FeedTable.read(in));
+                FeedTable.read(in, hasEndTimes));
     }
 }

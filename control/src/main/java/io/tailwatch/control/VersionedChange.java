@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Change;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -31,12 +32,16 @@ final class VersionedChange {
     private final Draft draft;
     private final boolean isPlain;
 
+    /** Up to release 0.7.0 a plain request was noted like any other. */
+    private final boolean mayBeALateCopy;
+
     /** A plain change counts as made just now. */
     private final @Nullable Long since;
 
     VersionedChange(Draft draft, @Nullable Long unchangedSince) {
         this.draft = draft;
         isPlain = unchangedSince != null && unchangedSince == QueryBook.PLAIN;
+        mayBeALateCopy = isPlain && draft.rules > 0;
         since = isPlain ? Long.valueOf(draft.version - 1) : unchangedSince;
     }
 
@@ -59,12 +64,7 @@ final class VersionedChange {
         Map<String, Boolean> feedEnds = new HashMap<>();
         for (Query query : fresh) {
             if (draft.changedSince(query.id(), since) || feedEnds.computeIfAbsent(query.feed(), this::wasEndedSince)) {
-                throw fresh.stream().anyMatch(this::wasAddedSince)
-                        ? new ChangeException(
-                                Kind.REPEATED,
-                                "a copy of this request has taken effect since version %d, and its query has ended"
-                                        .formatted(since))
-                        : overtaken("query " + query.id());
+                throw fresh.stream().anyMatch(this::wasAddedSince) ? repeated() : overtaken("query " + query.id());
             }
         }
         if (!fresh.isEmpty()) {
@@ -77,6 +77,23 @@ final class VersionedChange {
             Admission.requireRoom(draft, fresh, command.nowTick(), command.limit());
         }
         return fresh;
+    }
+
+    /** For a change that also has a time. */
+    void requireUnchanged(Change change) {
+        requireReached();
+        Query query = change.query();
+        if (draft.changedSince(change.id(), since) || (query != null && wasEndedSince(query.feed()))) {
+            StoredQuery newest = draft.queries.newest(change.id());
+            boolean isThere = query != null && newest != null && !newest.deleted() && newest.hasBodyOf(query);
+            throw query != null && !isThere && wasAddedSince(query) ? repeated() : overtaken("query " + change.id());
+        }
+    }
+
+    private ChangeException repeated() {
+        return new ChangeException(
+                Kind.REPEATED,
+                "a copy of this request has taken effect since version %d, and its query has ended".formatted(since));
     }
 
     private void requireName(long id, @Nullable String name) {
@@ -121,6 +138,9 @@ final class VersionedChange {
         }
         draft.fix(command.nowTick());
         long earliestTick = tickBefore(command.afterTick()) + 1;
+        if (draft.rules > 0 && fresh.size() < wanted.size()) {
+            confirm(wanted, command.limit());
+        }
         // A replica may have an earlier release's query from a checkpoint, where another has it from the log.
         long addedVersion = command.afterTick() == null ? StandingQuery.NO_VERSION : draft.version;
         wanted.stream()
@@ -142,8 +162,43 @@ final class VersionedChange {
             ticks[2 * i + 1] = stored.lastTick();
             addedVersions[i] = stored.addedVersion();
         }
-        draft.noteChanges(wanted.stream().mapToLong(Query::id).filter(id -> !isPlain || isNewOrStands(id)), since);
+        draft.noteChanges(
+                wanted.stream().mapToLong(Query::id).filter(id -> !mayBeALateCopy || isNewOrStands(id)), since);
         return CommandReply.added(draft.version, ticks, addedVersions);
+    }
+
+    /** Those that stand already get the names that they lacked, and outlast a delayed change that has a time. */
+    private void confirm(List<Query> wanted, @Nullable QueryLimit limit) {
+        Draft.Savepoint before = draft.savepoint();
+        try {
+            for (Query query : wanted) {
+                StoredQuery known = draft.queries.newest(query.id());
+                if (known != null && known.standsAfter(draft.fixedThrough())) {
+                    if (!draft.changedSince(query.id(), since)) {
+                        UntimedChanges.note(draft, query.id());
+                    }
+                    name(known, query, limit);
+                }
+            }
+        } catch (ChangeException noRoom) {
+            draft.rollBack(before);
+            throw noRoom;
+        }
+    }
+
+    private void name(StoredQuery known, Query stated, @Nullable QueryLimit limit) {
+        StoredQuery named = known.restated(stated.names(), known.asOf());
+        if (!named.names().equals(known.names())) {
+            Admission.requireRoomForRow(draft, known.id(), limit);
+            draft.queries = draft.queries.changing(known, named);
+            Row row = draft.rows.stored(known.id());
+            if (row != null) {
+                draft.rows = draft.rows.with(
+                        row.named(Row.fingerprintOf(named.names().query())));
+            }
+            // A standby copies the ids that have changed.
+            draft.noteChange(known.id());
+        }
     }
 
     private boolean isNewOrStands(long id) {
@@ -211,7 +266,7 @@ final class VersionedChange {
     private void noteConflict(List<Query> refused, Command.AddQueries command) {
         boolean isOvertaken =
                 command.knowsStaleCopies() && refused.stream().allMatch(query -> draft.changedSince(query.id(), since));
-        if (!isPlain && !isOvertaken) {
+        if (!mayBeALateCopy && !isOvertaken) {
             draft.noteChange(RecentChanges.keyOfRefusal(refused.getFirst().id()), since);
         }
     }
@@ -272,7 +327,8 @@ final class VersionedChange {
             }
             draft.noteEnd(id, command.name());
             // The request that adds the query that is meant may still be on its way.
-            if (isUnused || !isPlain) {
+            if (isUnused || !mayBeALateCopy) {
+                UntimedChanges.note(draft, id);
                 draft.noteChange(id, since);
             }
         }
@@ -320,17 +376,14 @@ final class VersionedChange {
         if (isPlain) {
             FirstQueryRule.checkEnd(draft, command.feed(), ending);
         }
-        if (!isPlain || !draft.rows.feeds().of(command.feed()).wasEnded()) {
-            draft.noteChange(
-                    command.noted()
-                            ? RecentChanges.keyOfEnd(command.feed())
-                            : RecentChanges.formerKeyOf(command.feed()),
-                    since);
+        long key = command.noted() ? RecentChanges.keyOfEnd(command.feed()) : RecentChanges.formerKeyOf(command.feed());
+        FeedRow feed = draft.rows.feeds().of(command.feed());
+        if (!(mayBeALateCopy && feed.wasEnded()) && !draft.changedSince(key, since)) {
+            draft.noteChange(key, since);
+            feed = feed.endingAt(UntimedChanges.now(draft));
         }
         if (draft.rows.areKept()) {
-            FeedTable feeds = draft.rows.feeds();
-            draft.rows = draft.rows.with(
-                    feeds.with(feeds.of(command.feed()).ending(named, draft.rows.now(), draft.version)));
+            draft.rows = draft.rows.with(draft.rows.feeds().with(feed.ending(named, draft.rows.now(), draft.version)));
         }
         long tick = tickBefore(command.afterTick());
         for (StoredQuery query : ending) {

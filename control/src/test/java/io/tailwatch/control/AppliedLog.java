@@ -49,8 +49,11 @@ final class AppliedLog {
         return apply(Json.write(command));
     }
 
-    /** An entry's first command. From the first of these on, rows are kept. */
+    /** An entry's first command. From the first of these on, rows are kept, and the newest rules apply. */
     AppliedLog atSecond(long second) {
+        if (state.rules() == 0) {
+            apply(new Command.KeepEnded(state.endedKeptTicks()));
+        }
         apply(Command.Leap.at(1000 * second, "test", true));
         return this;
     }

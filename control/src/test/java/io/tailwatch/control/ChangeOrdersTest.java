@@ -79,7 +79,7 @@ class ChangeOrdersTest {
 
         History after(Event event) {
             AppliedLog log = happen(event, log(), now);
-            Model next = event == Event.END_OVER_HTTP ? new Model(model.asOf(), null) : model;
+            Model next = event == Event.END_OVER_HTTP ? new Model(Rides.nanos(now), null) : model;
             long later = Math.max(now, log.state.clusterState().fixedThrough()) + 2;
             return new History(log.state, later, next, sent, forgot || event == Event.FORGETTING, story + ", " + event)
                     .checked();
@@ -97,7 +97,7 @@ class ChangeOrdersTest {
         return switch (event) {
             case NOTHING -> log;
             case END_OVER_HTTP -> {
-                log.end(now + 1, NUMBER);
+                log.atSecond(now + 1).end(now + 1, NUMBER);
                 yield log;
             }
             case FORGETTING -> {

@@ -27,6 +27,7 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.testkit.Clashes;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -296,7 +297,50 @@ class OrderedChangesTest {
 
         assertThat(log.at(NOW + 1)).isEmpty();
         log.skipTo(NOW + 4000);
-        assertThat(outcomes(-1, start(query("other", "1", "elsewhere"), NOW))).containsExactly(TOO_OLD);
+        Change older = start(query("other", "1", "elsewhere"), NOW);
+        assertThat(outcomes(-1, older, start(query("third", "1", "elsewhere"), NOW)))
+                .containsExactly(SUPERSEDED, APPLIED);
+        log.skipTo(NOW + 90_000);
+        assertThat(outcomes(-1, older)).containsExactly(TOO_OLD);
+    }
+
+    @Test
+    void aBacklogOfOneRideAppliesWholeAndLeavesFewQueries() {
+        log.change(NOW, start("ride", "first", NOW - 1));
+        Change[] backlog = IntStream.rangeClosed(1, 20_000)
+                .mapToObj(i -> Change.start(query("ride", "" + i, FEED), Instant.ofEpochSecond(NOW, i)))
+                .toArray(Change[]::new);
+        for (int part = 0; part < 2; part++) {
+            assertThat(outcomes(NOW + 1 + part, Arrays.copyOfRange(backlog, 10_000 * part, 10_000 * (part + 1))))
+                    .containsOnly(APPLIED);
+        }
+
+        assertThat(log.lives(RIDE)).hasSizeLessThan(20);
+        assertThat(List.of(log.at(NOW + 1), log.at(NOW + 2), log.at(NOW + 3)))
+                .map(queries -> queries.getFirst().rider())
+                .containsExactly(Names.number("first"), 10_000L, 20_000L);
+    }
+
+    @Test
+    void aStartThatIsRepeatedAtALaterOffsetOutlastsNoEndWithoutATime() {
+        log.change(NOW, start("ride", "1", NOW).at(new Sequence(0, 1)));
+        log.endPlain(NOW, RIDE);
+
+        assertThat(outcomes(NOW, start("ride", "1", NOW).at(new Sequence(0, 2))))
+                .containsExactly(SUPERSEDED);
+    }
+
+    @Test
+    void aQueryThatWasAddedByNumberTakesTheNamesOfARepeat() {
+        Query named = query(Clashes.ONE.first(), "ann", FEED);
+        log.addPlain(NOW, named.named(QueryNames.NONE));
+        AppliedLog standby = AppliedLog.successor("http://test").atSecond(NOW);
+        standby.copy(log);
+        log.addPlain(NOW, named);
+        standby.copy(log);
+
+        assertThat(standby.lives(named.id())).map(StandingQuery::query).containsExactly(named);
+        assertThat(outcomes(NOW, end(Clashes.ONE.second(), NOW + 1))).containsExactly(NAME_TAKEN);
     }
 
     @Test

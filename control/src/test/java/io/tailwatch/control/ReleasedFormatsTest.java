@@ -147,4 +147,26 @@ class ReleasedFormatsTest {
         assertThat(replicas)
                 .allSatisfy(replica -> assertThat(replica.state.snapshot()).isEqualTo(upgraded.snapshot()));
     }
+
+    /** Written by d8e8f431: random changes with a version, a time, both or neither, and their late copies. */
+    @Test
+    void aLogOfRelease070GetsItsRepliesAndReachesEachOfItsCheckpoints() throws IOException {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        for (String line : lines("control-10-wall.txt")) {
+            String[] words = line.split(" ", -1);
+            if (words[0].equals("checkpoint")) {
+                ControlState released = ControlState.restore(Base64.getDecoder().decode(words[1]), false);
+                assertThat(log.state.snapshot()).isEqualTo(released.snapshot());
+                log.state = released;
+                continue;
+            }
+            CommandReply reply = log.apply(words[1].getBytes(UTF_8));
+            List<String> receipts = reply.receipts().stream()
+                    .map(one -> one.outcome() + "/" + one.firstTick() + "/" + one.lastTick() + "/" + one.addedVersion())
+                    .toList();
+            assertThat((reply.refusal() + Arrays.toString(reply.ticks()) + reply.ended() + receipts).replace(" ", ""))
+                    .as(line)
+                    .isEqualTo(words[2]);
+        }
+    }
 }

@@ -124,6 +124,12 @@ public final class FakeBook implements QueryBook {
                 () -> changes.stream().map(this::applyNow).toList());
     }
 
+    @Override
+    public CompletableFuture<ChangeReceipt> apply(Change change, long unchangedSince) {
+        namedVersions.add(unchangedSince);
+        return apply(List.of(change)).thenApply(List::getFirst);
+    }
+
     private ChangeReceipt applyNow(Change change) {
         if (outcome != ChangeOutcome.APPLIED) {
             return ChangeReceipt.refused(change.id(), outcome, "planted outcome");

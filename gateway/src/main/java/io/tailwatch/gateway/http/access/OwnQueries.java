@@ -15,7 +15,7 @@ import java.util.Optional;
  * are, so no owner is stored, and such a token can take no id that another program will want.
  */
 public final class OwnQueries {
-    private static final String FEED = "map";
+    public static final String FEED = "map";
     private static final int OWNER_BYTES = 8;
 
     private OwnQueries() {}
@@ -34,6 +34,13 @@ public final class OwnQueries {
     public static void requireFeed(RoutingContext request, Query query) {
         if (prefixOf(request).isPresent() && !query.feed().equals(FEED)) {
             throw new Refusal(403, "only a token with the right 'query' may add to another feed than " + FEED);
+        }
+    }
+
+    /** The time of a forgotten id becomes a floor for other callers. */
+    public static void requireMayGiveTime(RoutingContext request) {
+        if (prefixOf(request).isPresent()) {
+            throw new Refusal(403, "as_of needs a token with the right 'query'");
         }
     }
 }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,21 +93,22 @@ public final class ChangeRoutes {
                                     .map(this::checked)
                                     .toList(),
                             executor)
-                    .thenCompose(entries -> apply(request, changesOf(entries))
+                    .thenCompose(entries -> apply(request, changesOf(entries), book::apply)
                             .thenApplyAsync(receipts -> Json.write(inOrder(entries, receipts)), executor));
         });
     }
 
     /** A {@code DELETE} with a time. It succeeds also if it finds no query, since it then turns away an older start. */
-    CompletableFuture<Receipt> end(RoutingContext request, Id id, long asOf) {
+    CompletableFuture<Receipt> end(RoutingContext request, Id id, long asOf, long unchangedSince) {
         Change end = new Change(id.number(), id.name(), QueryBook.ANY_FEED, asOf, null);
-        return apply(request, List.of(end)).thenApply(receipts -> {
-            ChangeReceipt receipt = receipts.getFirst();
-            if (receipt.outcome() != ChangeOutcome.APPLIED) {
-                throw new Refusal(status(receipt.outcome()), String.valueOf(receipt.detail()));
-            }
-            return Receipt.of(end, receipt);
-        });
+        return apply(request, List.of(end), _ -> book.apply(end, unchangedSince).thenApply(List::of))
+                .thenApply(receipts -> {
+                    ChangeReceipt receipt = receipts.getFirst();
+                    if (receipt.outcome() != ChangeOutcome.APPLIED) {
+                        throw new Refusal(status(receipt.outcome()), String.valueOf(receipt.detail()));
+                    }
+                    return Receipt.of(end, receipt);
+                });
     }
 
     public CompletableFuture<?> raiseFloor(RoutingContext request) {
@@ -138,12 +140,10 @@ public final class ChangeRoutes {
     }
 
     private Entry checked(Entry entry) {
-        Query query = entry instanceof Valid(Change change) ? change.query() : null;
-        if (query != null) {
-            try {
-                QueryTicks.requireTicks(parts, query);
-            } catch (Refusal notATick) {
-                return new Invalid(Id.of(query), String.valueOf(notATick.getMessage()));
+        if (entry instanceof Valid(Change change)) {
+            Refusal refusal = QueryTicks.now(parts).refusalOf(change, false);
+            if (refusal != null) {
+                return new Invalid(new Id(change.id(), change.name()), String.valueOf(refusal.getMessage()));
             }
         }
         return entry;
@@ -170,16 +170,21 @@ public final class ChangeRoutes {
     }
 
     /** The audit log lists what the request started or ended, or may have. Otherwise repeats could push out all other lines. */
-    private CompletableFuture<List<ChangeReceipt>> apply(RoutingContext request, List<Change> changes) {
+    private CompletableFuture<List<ChangeReceipt>> apply(
+            RoutingContext request,
+            List<Change> changes,
+            Function<List<Change>, CompletableFuture<List<ChangeReceipt>>> applying) {
         if (changes.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         Set<Life> known = changes.stream()
-                .flatMap(change -> book.lives(change.id()).stream())
+                .map(Change::id)
+                .distinct()
+                .flatMap(id -> book.lives(id).stream())
                 .map(Life::of)
                 .collect(Collectors.toSet());
         AuditLog.concernsChanges(request, changes);
-        return ownership.change(() -> book.apply(changes)).thenApply(receipts -> {
+        return ownership.change(() -> applying.apply(changes)).thenApply(receipts -> {
             AuditLog.concernsChanges(
                     request,
                     IntStream.range(0, changes.size())

@@ -13,10 +13,13 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** The small replies of the queries' routes, and the checks of what they read. */
 public final class QueryJson {
+    /** In 2001. An earlier one counts from another epoch, or is a date's digits, and would lose to every other change. */
+    private static final Instant EARLIEST_AS_OF = Instant.ofEpochSecond(1_000_000_000);
 
     /** The answer to adding a query. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -54,11 +57,19 @@ public final class QueryJson {
     }
 
     static long asOf(String text) {
+        long asOf;
         try {
-            return AsOf.parse(text);
+            asOf = AsOf.parse(text);
         } catch (BadInputException noTime) {
             throw new Refusal(400, noTime.getMessage() + ", not " + Numbers.quote(text));
         }
+        if (AsOf.instant(asOf).isBefore(EARLIEST_AS_OF)) {
+            throw new Refusal(
+                    400,
+                    "as_of %s reads as %s, which is too long ago; give ISO 8601, or Unix time, which counts from 1970"
+                            .formatted(Numbers.quote(text), AsOf.format(asOf)));
+        }
+        return asOf;
     }
 
     /** A feed's name must fit in one segment of a path. */

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,12 @@ final class QueryParser {
                     .build())
             .build();
 
-    /** A query, with the caller's time for it if it has one. */
-    record Stated(Query query, OptionalLong asOf) {
+    /**
+     * A query, with the caller's time for it if it has one.
+     *
+     * @param addedVersion present if it comes from a listing
+     */
+    record Stated(Query query, OptionalLong asOf, OptionalLong addedVersion) {
         Change start() {
             return new Change(
                     query.id(), query.names().query(), query.feed(), asOf.orElse(StandingQuery.NO_TIME), query);
@@ -80,6 +85,7 @@ final class QueryParser {
     private long fromTick = Query.AT_ONCE;
     private long untilTick = Query.FOREVER;
     private OptionalLong asOf = OptionalLong.empty();
+    private OptionalLong addedVersion = OptionalLong.empty();
     private boolean isEnd;
     private long partition = -1;
     private long offset = -1;
@@ -157,12 +163,12 @@ final class QueryParser {
         readFields();
         Id inBody = StatedIds.one("query", id, idText, idName);
         if (inBody == null || idInPath == null) {
-            return new Stated(query(required("query", inBody == null ? idInPath : inBody)), asOf);
+            return new Stated(query(required("query", inBody == null ? idInPath : inBody)), asOf, addedVersion);
         }
         if (!inBody.means(idInPath)) {
             throw new Refusal(400, "the body names query %s, but the path names %s".formatted(inBody, idInPath));
         }
-        return new Stated(query(inBody.namedAs(idInPath)), asOf);
+        return new Stated(query(inBody.namedAs(idInPath)), asOf, addedVersion);
     }
 
     private Entry entry() throws IOException {
@@ -233,8 +239,10 @@ final class QueryParser {
                 case "from_tick" -> fromTick = whole(name, 0, Numbers.MAX_TICK, fromTick);
                 case "until_tick" -> untilTick = whole(name, 0, Long.MAX_VALUE, untilTick);
                 case "as_of" -> asOf = time();
-                // A listed query has it, and can be posted as it is.
-                case "added_version" -> whole(name, 0, Long.MAX_VALUE, 0);
+                case "added_version" ->
+                    addedVersion = LongStream.of(whole(name, 0, Long.MAX_VALUE, -1))
+                            .filter(given -> given >= 0)
+                            .findAny();
                 default -> readFieldOfChange(name);
             }
         }

@@ -12,7 +12,6 @@ import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
@@ -20,7 +19,13 @@ import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,7 +39,6 @@ public final class QueryRoutes {
     static final int SMALL_BYTES = 4 << 10;
 
     private static final int DEFAULT_LISTED = 100;
-    private static final int JUST_RUN_OUT_TICKS = 120;
 
     private interface Addition {
         CompletableFuture<List<StandingQuery>> make(List<Stated> queries, long unchangedSince);
@@ -45,6 +49,7 @@ public final class QueryRoutes {
     private final Bodies bodies;
     private final ChangeRoutes changes;
     private final Ownership ownership;
+    private final WatcherQuota quota;
 
     public QueryRoutes(GatewayParts parts, Bodies bodies, ChangeRoutes changes) {
         this.parts = parts;
@@ -52,6 +57,7 @@ public final class QueryRoutes {
         this.bodies = bodies;
         this.changes = changes;
         ownership = new Ownership(parts);
+        quota = new WatcherQuota(book, parts.liveness()::nowMillis);
     }
 
     public CompletableFuture<?> put(RoutingContext request) {
@@ -60,8 +66,13 @@ public final class QueryRoutes {
                 request,
                 json -> {
                     Stated stated = QueryParser.readOne(named.id(), json);
-                    requireOneVersion(named, stated.asOf().isPresent());
+                    if (stated.asOf().isPresent()) {
+                        requireMayHaveTime(request, named);
+                    }
                     OwnQueries.requireFeed(request, stated.query());
+                    OwnQueries.prefixOf(request)
+                            .ifPresent(prefix ->
+                                    quota.admitAddition(prefix, named.id().number(), json.length));
                     return List.of(stated);
                 },
                 (one, since) -> named.addedVersion().isEmpty()
@@ -75,7 +86,7 @@ public final class QueryRoutes {
         return add(
                 request,
                 QueryParser::readMany,
-                this::start,
+                this::startAllButListed,
                 added -> added.stream().map(QueryJson.Added::of).toList());
     }
 
@@ -89,10 +100,13 @@ public final class QueryRoutes {
         Id id = named.id();
         long since = unchangedSince(request);
         String asOf = request.request().getParam(ApiNames.AS_OF);
-        requireOneVersion(named, asOf != null);
+        if (asOf != null) {
+            requireMayHaveTime(request, named);
+        }
         Refusal.requireMajority(parts.liveness());
+        OwnQueries.prefixOf(request).ifPresent(prefix -> quota.admitEnd(prefix, id.number()));
         return asOf != null
-                ? changes.end(request, id, QueryJson.asOf(asOf))
+                ? changes.end(request, id, QueryJson.asOf(asOf), since)
                 : ownership
                         .change(() -> book.end(id.number(), id.name(), named.addedVersion(), since))
                         .thenApply(WireQuery::shown);
@@ -146,10 +160,52 @@ public final class QueryRoutes {
         return Numbers.optionalId(request, ApiNames.UNCHANGED_SINCE).orElse(QueryBook.PLAIN);
     }
 
-    private static void requireOneVersion(NamedQuery named, boolean hasTime) {
-        if (hasTime && named.addedVersion().isPresent()) {
+    private static void requireMayHaveTime(RoutingContext request, NamedQuery named) {
+        OwnQueries.requireMayGiveTime(request);
+        if (named.addedVersion().isPresent()) {
             throw new Refusal(400, "as_of and added_version each choose the query to change; give only one");
         }
+    }
+
+    /** A listed query that is still as it was listed is no change, so it needs no version and turns nothing away. */
+    private CompletableFuture<List<StandingQuery>> startAllButListed(List<Stated> queries, long unchangedSince) {
+        if (queries.stream().allMatch(stated -> stated.addedVersion().isEmpty())
+                || queries.stream()
+                                .map(stated -> stated.query().id())
+                                .distinct()
+                                .count()
+                        < queries.size()) {
+            return start(queries, unchangedSince);
+        }
+        return sync().thenComposeAsync(
+                        _ -> {
+                            Map<Long, StandingQuery> byId = new HashMap<>();
+                            queries.forEach(stated -> asListed(stated)
+                                    .ifPresent(one -> byId.put(one.query().id(), one)));
+                            List<Stated> others = queries.stream()
+                                    .filter(stated ->
+                                            !byId.containsKey(stated.query().id()))
+                                    .toList();
+                            CompletableFuture<List<StandingQuery>> started = others.isEmpty()
+                                    ? CompletableFuture.completedFuture(List.of())
+                                    : start(others, unchangedSince);
+                            return started.thenApply(added -> {
+                                added.forEach(one -> byId.put(one.query().id(), one));
+                                return queries.stream()
+                                        .map(stated -> Objects.requireNonNull(
+                                                byId.get(stated.query().id())))
+                                        .toList();
+                            });
+                        },
+                        bodies.executor(true, Priority.BACKGROUND));
+    }
+
+    private Optional<StandingQuery> asListed(Stated stated) {
+        return book.find(stated.query().id())
+                .filter(known -> stated.addedVersion().equals(OptionalLong.of(known.addedVersion()))
+                        && known.query().equals(stated.query())
+                        && known.lastTick() == known.query().untilTick()
+                        && known.asOf() >= stated.asOf().orElse(StandingQuery.NO_TIME));
     }
 
     private CompletableFuture<List<StandingQuery>> start(List<Stated> queries, long unchangedSince) {
@@ -168,25 +224,26 @@ public final class QueryRoutes {
             Refusal.requireMajority(parts.liveness());
             Executor executor = bodies.executor(json.length > SMALL_BYTES, Priority.BACKGROUND);
             return CompletableFuture.supplyAsync(() -> parse.apply(json), executor)
-                    .thenCompose(stated -> add(
-                            request, stated.stream().map(Stated::query).toList(), () -> addition.make(stated, since)))
+                    .thenCompose(stated -> add(request, stated, () -> addition.make(stated, since)))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
     }
 
     private CompletableFuture<List<StandingQuery>> add(
-            RoutingContext request, List<Query> queries, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
-        queries.forEach(query -> QueryTicks.requireTicks(parts, query));
+            RoutingContext request, List<Stated> stated, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
+        List<Query> queries = stated.stream().map(Stated::query).toList();
         return queries.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : refuseIfOver(request, queries).thenCompose(_ -> audited(request, queries, addition));
+                : requireTicks(request, stated).thenCompose(_ -> audited(request, queries, addition));
     }
 
     /** The audit log lists what the request started, or may have. Otherwise repeats could push out all other lines. */
     private CompletableFuture<List<StandingQuery>> audited(
             RoutingContext request, List<Query> queries, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
         Set<StandingQuery> known = queries.stream()
-                .flatMap(query -> book.lives(query.id()).stream())
+                .map(Query::id)
+                .distinct()
+                .flatMap(id -> book.lives(id).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
         return ownership.change(addition).thenApply(added -> {
@@ -200,29 +257,26 @@ public final class QueryRoutes {
         });
     }
 
-    /**
-     * Refuses a query about the past, which would have no result. One that was added in time may be repeated. One that
-     * has only just run out is let through, since a fault may have delayed it or it may come from a listing, unless a PUT
-     * names its first tick too.
-     */
-    private CompletableFuture<Void> refuseIfOver(RoutingContext request, List<Query> queries) {
-        Schedule schedule = parts.config().schedule();
-        long now = schedule.tickAt(parts.liveness().nowMillis());
-        boolean single = request.request().method().equals(HttpMethod.PUT);
-        List<Query> over = queries.stream()
-                .filter(query -> query.untilTick()
-                        < (single && query.fromTick() != Query.AT_ONCE ? now : now - JUST_RUN_OUT_TICKS))
-                .toList();
-        if (schedule.manual() || over.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return sync().thenRun(() -> over.forEach(query -> {
-            if (book.lives(query.id()).stream().noneMatch(life -> life.query().equals(query))) {
-                throw new Refusal(
-                        400,
-                        "query %s: until_tick %d has passed, as the current tick is %d; for the past, keep an archive or an export, and use incident or replay"
-                                .formatted(Id.of(query), query.untilTick(), now));
+    /** A query with no {@code as_of} that was added in time may still be repeated. */
+    private CompletableFuture<Void> requireTicks(RoutingContext request, List<Stated> queries) {
+        QueryTicks ticks = QueryTicks.now(parts);
+        boolean isAlone = request.request().method().equals(HttpMethod.PUT);
+        Map<Query, Refusal> refused = new LinkedHashMap<>();
+        for (Stated stated : queries) {
+            Refusal refusal = ticks.refusalOf(stated.start(), isAlone);
+            if (refusal != null && stated.asOf().isPresent()) {
+                throw refusal;
+            } else if (refusal != null) {
+                refused.put(stated.query(), refusal);
             }
-        }));
+        }
+        return refused.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : sync().thenRun(() -> refused.forEach((query, refusal) -> {
+                    if (book.lives(query.id()).stream()
+                            .noneMatch(life -> life.query().equals(query))) {
+                        throw refusal;
+                    }
+                }));
     }
 }

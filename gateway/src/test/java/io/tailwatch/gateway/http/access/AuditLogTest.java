@@ -114,8 +114,8 @@ class AuditLogTest {
     @Test
     void changesAreListedOnceHoweverOftenTheyAreRepeated() {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
-            String start = "[{'query':7,'rider':5,'as_of':1}]";
-            String end = "[{'query':7,'end':true,'as_of':2}]";
+            String start = "[{'query':7,'rider':5,'as_of':1000000001}]";
+            String end = "[{'query':7,'end':true,'as_of':1000000002}]";
             for (String changes : List.of(start, start, end, end)) {
                 api.send("POST", "/v1/changes", changes);
             }

@@ -60,4 +60,41 @@ class WatchRightTest {
         send(bob, "DELETE", "/v1/queries/" + Names.number(ownName(ann)), "").assertRefused(403, "'query'");
         assertThat(send(ann, "DELETE", own, "").json().has("last_tick")).isTrue();
     }
+
+    @Test
+    void itGivesNoTimeSinceThatWouldBecomeAFloor() {
+        String own = "/v1/queries/" + ownName(ann);
+
+        send(ann, "DELETE", own + "?as_of=1800000000", "").assertRefused(403, "as_of");
+        send(ann, "PUT", own, "{'rider':5,'feed':'map','as_of':1800000000}").assertRefused(403, "as_of");
+        assertThat(api.cluster.book.timed).isEmpty();
+    }
+
+    @Test
+    void itHasAHundredQueriesAtMost() {
+        String own = "/v1/queries/" + ownName(ann);
+        for (int i = 0; i < 100; i++) {
+            assertThat(send(ann, "PUT", own + i, OF_THE_MAP).status()).isEqualTo(200);
+        }
+
+        send(ann, "PUT", own, OF_THE_MAP).assertRefused(429, "100 queries");
+        assertThat(send(ann, "PUT", own + 0, OF_THE_MAP).status()).isEqualTo(200);
+        assertThat(send(bob, "PUT", "/v1/queries/" + ownName(bob), OF_THE_MAP).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void itLeavesFewEndedIdsBehindButCanAlwaysEndItsQuery() {
+        String own = "/v1/queries/" + ownName(ann);
+        send(ann, "PUT", own, OF_THE_MAP);
+        for (int i = 1; i < 200; i++) {
+            assertThat(send(ann, "DELETE", own + i, "").status()).isEqualTo(404);
+        }
+
+        send(ann, "DELETE", own + 0, "").assertRefused(429, "a second");
+        send(ann, "PUT", own + 0, OF_THE_MAP).assertRefused(429, "a second");
+        assertThat(send(ann, "DELETE", own, "").status()).isEqualTo(200);
+        api.cluster.pass(500);
+        assertThat(send(ann, "PUT", own + 0, OF_THE_MAP).status()).isEqualTo(200);
+    }
 }
