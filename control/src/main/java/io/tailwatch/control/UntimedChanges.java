@@ -32,6 +32,14 @@ final class UntimedChanges {
         }
     }
 
+    /** For a query that is about to be given a time, after which its version no longer counts. */
+    static void noteAddition(Draft draft, StoredQuery query, long asOf) {
+        long added = additionOf(draft, query);
+        if (precedes(asOf, added)) {
+            draft.rows = draft.rows.withOther(query.id(), Row.NO_NAME, Row.UNTIMED, added);
+        }
+    }
+
     static long lastNoted(Draft draft, long id) {
         return draft.rows.ids().of(id).stream()
                 .filter(row -> row.feed().equals(Row.UNTIMED))

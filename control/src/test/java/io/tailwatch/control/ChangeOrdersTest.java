@@ -41,12 +41,22 @@ class ChangeOrdersTest {
         RESTORE
     }
 
-    /** The newest change wins, an end wins a tie, and otherwise the first to come. */
-    private record Model(long asOf, @Nullable Query standing) {
+    /**
+     * The newest change wins, an end wins a tie, and otherwise the first to come.
+     *
+     * @param hasLaterEnd one over HTTP, which is newer than every record until its hour is over
+     */
+    private record Model(long asOf, @Nullable Query standing, boolean hasLaterEnd) {
         Model after(Change change) {
             return change.asOf() > asOf || (change.asOf() == asOf && change.isEnd())
-                    ? new Model(change.asOf(), change.query())
+                    ? new Model(change.asOf(), hasLaterEnd ? null : change.query(), hasLaterEnd)
                     : this;
+        }
+
+        Model after(Event event) {
+            return event == Event.END_OVER_HTTP
+                    ? new Model(asOf, null, true)
+                    : new Model(asOf, standing, hasLaterEnd && event != Event.FORGETTING);
         }
     }
 
@@ -55,7 +65,7 @@ class ChangeOrdersTest {
         static History empty() {
             AppliedLog log = new AppliedLog(Schedule.WALL).atSecond(START);
             log.apply(new Command.Fix(START));
-            return new History(log.state, START, new Model(-1, null), List.of(), false, "");
+            return new History(log.state, START, new Model(-1, null, false), List.of(), false, "");
         }
 
         AppliedLog log() {
@@ -79,7 +89,7 @@ class ChangeOrdersTest {
 
         History after(Event event) {
             AppliedLog log = happen(event, log(), now);
-            Model next = event == Event.END_OVER_HTTP ? new Model(Rides.nanos(now), null) : model;
+            Model next = model.after(event);
             long later = Math.max(now, log.state.clusterState().fixedThrough()) + 2;
             return new History(log.state, later, next, sent, forgot || event == Event.FORGETTING, story + ", " + event)
                     .checked();

@@ -93,7 +93,10 @@ class MixedChangesTest {
             } else if (isFirstCopy) {
                 assertThat(standing(log)).as(told).isEqualTo(change.act.query());
             }
-            int done = isDone && isFirstCopy ? Math.max(newestDone, change.place) : newestDone;
+            // Once something has ended, an end with neither speaks only of that.
+            boolean isARepeat =
+                    change.form == Form.NEITHER && change.act.query() == null && before == null && newestDone >= 0;
+            int done = isDone && isFirstCopy && !isARepeat ? Math.max(newestDone, change.place) : newestDone;
             return new History(log.state, millis + 10, made, done, told);
         }
     }

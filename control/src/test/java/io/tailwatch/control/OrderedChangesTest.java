@@ -331,6 +331,14 @@ class OrderedChangesTest {
     }
 
     @Test
+    void aQueueTakesOverAQueryThatALaggingSinkAddedAfterItsRidesEnd() {
+        log.add(NOW, query("ride", "1", FEED));
+
+        assertThat(outcomes(NOW, start("ride", "1", NOW - 9).at(new Sequence(0, 0)), end("ride", NOW - 5)))
+                .containsOnly(APPLIED);
+    }
+
+    @Test
     void aQueryThatWasAddedByNumberTakesTheNamesOfARepeat() {
         Query named = query(Clashes.ONE.first(), "ann", FEED);
         log.addPlain(NOW, named.named(QueryNames.NONE));

@@ -266,7 +266,7 @@ final class RidesUpgrade implements AutoCloseable {
                 if (past.latest.ends()) {
                     // Until it has a time, a query counts as of when it was added, which a lagging sink did after its
                     // end.
-                    changes.add(Change.start(named, AsOf.instant(past.asOf - 1)));
+                    changes.add(startJustBefore(named, past));
                     changes.add(end(past));
                 } else {
                     changes.add(start(named, past, isSettledHere(past, doubted.get(id), StandingQuery::firstTick)));
@@ -300,9 +300,14 @@ final class RidesUpgrade implements AutoCloseable {
                 return Change.start(named, AsOf.instant(past.asOf)).at(sequence);
             }
             return sequence == null || sequence.offset() == 0
-                    ? Change.start(named, AsOf.instant(past.asOf - 1))
+                    ? startJustBefore(named, past)
                     : Change.start(named, AsOf.instant(past.asOf))
                             .at(new Sequence(sequence.partition(), sequence.offset() - 1));
+        }
+
+        /** Only a start with a sequence lets the ride's records count that are older than its query. */
+        private Change startJustBefore(Query named, Past past) {
+            return Change.start(named, AsOf.instant(past.asOf - 1)).at(new Sequence(0, 0));
         }
 
         private Change end(Past past) {
