@@ -1,6 +1,6 @@
 # A late copy without `unchanged_since` turns away the next change
 
-Status: limit. It is fixed for every copy but one kind: a `PUT` that confirms that a query stands. No release has the fixed cases.
+Status: limit. It is fixed for every copy but one kind: a `PUT` that confirms that a query stands. Release 0.7.0 has all of them.
 
 **Found by** a model that wrote none of the product, in checking [a fix of one such case](refused-addition-blocked-an-end.md). It showed the first four cases on a real server. Reading each place that notes a change gave the others.
 
@@ -22,7 +22,7 @@ Nothing is lost, and the change succeeds under a new version. A client that take
 It [reaches only one query](../../first-query.md): its id's first, or the one that it names. Once that query has ended, nothing can undo the end. A delayed addition starts a *later* query, which the request would have left standing had the two come in order.
 
 **Fix.** Such a request is noted only if it alters a query, is the first end of its id or feed, or confirms that a query stands. A conflict was noted to shut out the request's own copies, which a note cannot do if they name no version.
-The cost: a program that gives up on an addition under a used id must cancel it with `unchanged_since`. With none it could not have ended that query anyway. No released log has these entries, so all replay as they did.
+The cost: a program that gives up on an addition under a used id must cancel it with `unchanged_since`. With none it could not have ended that query anyway. The entries of 0.7.0 [replay as they did](upgrade-replayed-a-refused-change.md).
 
 **Why the first two rows must stay.** Take two clients.
 
@@ -36,6 +36,6 @@ The cost: a program that gives up on an addition under a used id must cancel it 
 The bytes and their order are the same, so the replies are too. Step 3 must get 200, since an id that is used once needs no version and a repeat is harmless. B has then been told that its query stands, and a delayed change that names a version never undoes a later one. So step 4 must be refused, for A as well.
 The same holds with a replacement as steps 1 and 3. We chose A's 412, which it sees and can repeat, over B's rider losing a confirmed query unseen.
 
-Only a program that names a version in its ends and none in its `PUT`s can be A. The Java client names one in both. The fault test's client names none in an id's first use, and later its `PUT`s without one get 428, so it cannot be A either. It is unchanged, and still takes any 412 as a breach.
+Only a program that names a version in its ends and none in its `PUT`s can be A. The Java client names one in both. The fault test's client names none in an id's first use, and later its `PUT`s without one get 428, so it cannot be A either. It is unchanged, and still takes any 412 as a breach. A run that fails keeps its folder.
 
 **Test.** `LateCopyTest` has each row, B's history, and the fault test's client among random copies of all that it has sent.

@@ -1,0 +1,15 @@
+# An older start revived a ride that had been ended with no time
+
+Status: fixed.
+
+**Found by.** An independent check by a model that wrote none of the product.
+
+**How it showed.** A start with an `as_of` was held up. Meanwhile its ride or its feed was ended, with a version or with none. The start then ran. A held end likewise ended a query that had been added since.
+
+**Cause.** A change with no time counted as made at the time of the id's last timed change, or at none.
+
+**Fix.** For an hour it counts as made when the cluster applied it. [Ordered changes](../../ordered-changes.md#changes-that-have-no-time) has the options.
+
+**Cost.** A further row for each such end. A caller that mixes the two forms, and whose clock is behind the cluster's, gets 412 with both dates for a change that follows at once.
+
+**Test.** `MixedChangesTest`.
