@@ -1,5 +1,6 @@
 package io.tailwatch.tools.standby;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
@@ -8,6 +9,7 @@ import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.ClusterConfig;
@@ -15,6 +17,7 @@ import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 
 /** A running cluster as what another is to follow. */
 public final class StandbyOf implements Predecessor {
@@ -38,20 +41,25 @@ public final class StandbyOf implements Predecessor {
                 options.servers().stream().map(URI::toString).toList());
     }
 
+    /** The folder knows only the shards and replicas of the founding, so the cluster is asked. */
     @Override
-    public QueryFile.Settings settings() {
-        return QueryFile.Settings.of(config).withReplicas(presentReplicas());
-    }
-
-    /** The folder knows only those of the founding. */
-    private int presentReplicas() {
+    public QueryFile.Settings settings(ClusterSettings named) {
+        QueryFile.Settings founding = QueryFile.Settings.of(config);
         try (TailwatchClient client = new TailwatchClient(options.withGiveUpAfter(PATIENCE))) {
-            return client.status().path("replicas").asInt(config.shardReplicas());
-        } catch (ClientException warnedOfLater) {
-            return config.shardReplicas();
+            JsonNode status = client.status();
+            return founding.withShards(status.required("shards").size())
+                    .withReplicas(status.path("replicas").asInt(config.shardReplicas()));
+        } catch (ClientException e) {
+            // Too few shards cost only speed, but too few replicas would weaken a promise.
+            if (named.replicas() == null && options.servers().size() >= ClusterConfig.MOST_REPLICAS) {
+                throw new BadInputException(
+                        "%s does not say how many replicas it has now. Repeat this when it answers, or give --replicas: %s"
+                                .formatted(old.path(), e.getMessage()));
+            }
+            return founding;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            return config.shardReplicas();
+            throw new CancellationException("interrupted");
         }
     }
 
