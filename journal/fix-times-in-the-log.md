@@ -6,7 +6,15 @@
 
 A vehicle's saved times never decrease with the tick. A fix that would break that is `late`, whether the other fix is in an earlier tick or a later one. An equal time passes, since senders repeat their latest fix in each tick. The shard's state machine decides, so every replica agrees.
 
-RESULTS
+Three real servers took 6,850 uploads of 300 phones in 50 s, 0.2 to 5 s late and with no tick. Each row is one run.
+
+| | Saved | Moved a vehicle back | Saved ones that a repeat with no tick called `accepted`, 8 s or more later |
+| --- | ---: | ---: | ---: |
+| Before | 83.7% | 529 | 0 of 4,434 |
+| Now | 77.2% | 0 | 4,148 of 4,148 |
+| Now, with a server killed, and all restarted before the repeats | 77.8% | 0 | 4,380 of 4,380 |
+
+The model had said 76.9%. In those runs every repeat with its tick got its first outcome. The CPU that times take was not measured.
 
 A time is stored as it was stated. Clamped to its arrival, an overtaken fix from a clock that is ahead would look newer. The gateway takes a time at most 10 s after its tick, so one wrong fix silences its vehicle for about that long.
 
@@ -50,5 +58,6 @@ A new shard takes positions for its first tick before the last old ones are copi
 ## What is left
 
 - Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none.
+- Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 158 of about 5,600 repeats. Neither is saved.
 - A position without a time, or without `max_age_ms`, is compared with none.
 - What `partial=true` reads from a lost generation's files is replayed from a later start, and may have a fix that was refused.
