@@ -16,7 +16,6 @@ import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.List;
@@ -172,10 +171,6 @@ public final class Resharder {
                                 : parts.liveness.awayMillis(server) >= CALM.toMillis());
     }
 
-    private boolean haveDisks(List<Integer> up) {
-        return up.stream().allMatch(server -> DiskRoom.of(parts.liveness, server) == DiskRoom.ENOUGH);
-    }
-
     private static IntStream groupsOf(ClusterState state, Layouts layouts) {
         return layouts.currentShards().map(state.generations()::newestGroup);
     }
@@ -186,14 +181,9 @@ public final class Resharder {
     }
 
     private Optional<String> objectionToGoingOn(ClusterState state, Layout layout) {
-        if (!state.tenure().isSteady()) {
-            return Optional.of("it is switching to another cluster");
-        }
-        if (!state.generations().isCopiedUnbroken()) {
-            return Optional.of("one of them was lost");
-        }
-        if (!haveDisks(serversUp())) {
-            return Optional.of("a server has too little free disk for the new ones");
+        Optional<String> objection = operations.objectionToCopying(state);
+        if (objection.isPresent()) {
+            return objection;
         }
         boolean isStuck = survey != null
                 && survey.firstShard == layout.firstShard()
