@@ -144,21 +144,6 @@ class ReshardingTest {
     }
 
     @Test
-    void anOldShardThatIsLostAtTheCutCostsResultsButNoLaterPosition() {
-        // The window outlasts the wait for the last copies, so later results depend on them.
-        Simulation.pass(new Scenario(1, 3, 2, 24, false, 20, (crew, injector) -> {
-            crew.world.run(5000);
-            crew.world.every(100, () -> {
-                if (crew.tick() == crew.cluster.layouts().newest().firstTick() - 2) {
-                    injector.silence(crew.cluster.consensus.newestOf(0), 25_000);
-                }
-            });
-            assertThat(new Reshardings(crew, injector).reshard(3, 0).copy()).isEqualTo(Layout.Copy.GIVEN_UP);
-            crew.world.run(30_000);
-        }));
-    }
-
-    @Test
     @ExpectedToFail(
             value = "journal/bugs/replication/old-shard-away-at-the-cut.md",
             withExceptions = AssertionError.class)
@@ -174,6 +159,21 @@ class ReshardingTest {
             copies.add(new Reshardings(crew, injector).reshard(3, 0).copy());
         }));
         assertThat(copies).containsExactly(Layout.Copy.WHOLE);
+    }
+
+    @Test
+    void anOldShardThatIsLostAtTheCutCostsResultsButNoLaterPosition() {
+        // The window outlasts the wait for the last copies, so later results depend on them.
+        Simulation.pass(new Scenario(1, 3, 2, 24, false, 20, (crew, injector) -> {
+            crew.world.run(5000);
+            crew.world.every(100, () -> {
+                if (crew.tick() == crew.cluster.layouts().newest().firstTick() - 2) {
+                    injector.silence(crew.cluster.consensus.newestOf(0), 25_000);
+                }
+            });
+            assertThat(new Reshardings(crew, injector).reshard(3, 0).copy()).isEqualTo(Layout.Copy.GIVEN_UP);
+            crew.world.run(30_000);
+        }));
     }
 
     @Test
