@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,11 @@ import org.jspecify.annotations.Nullable;
  * Takes streams that need the same tick from there to their writes: order, collect, name, encode. Each subject's events leave
  * as soon as its own results are in, and a large one in pieces before that. On the loop.
  */
-final class DeliveryBatch {
+final class DeliveryBatch implements EventMaker.Batch {
     /** Says whether a batch may go on with its order. If not, the batch ends, and its streams are the caller's again. */
     interface Admission {
         boolean admits(Order order);
     }
-
-    /** Some of a parcel's lines on their way to one write: all that are left, or an early piece. */
-    private record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {}
 
     /** An event that is late anyway waits so long for names, unless their shard is away. */
     private static final long PATIENCE_MILLIS = 2000;
@@ -35,6 +33,8 @@ final class DeliveryBatch {
     private final Streams.Parts parts;
     private final StreamOutbox outbox;
     private final EventRoom room;
+    private final EventMaker maker;
+    private final boolean lost;
     private final NameLookups names;
     private final long startMillis;
     private final Map<Long, TickNames> tickNames = new ConcurrentHashMap<>();
@@ -51,10 +51,13 @@ final class DeliveryBatch {
 
     private long releasedMillis;
 
-    /** Steps under way: one for collecting, and one for each group of writes that have not all begun. */
+    /** Steps under way: one for collecting, and one for each load whose writes have not all begun. */
     private int steps = 1;
 
-    /** @param onEnd is run when all of the batch's writes have begun */
+    /**
+     * @param lost whether no server has any result for these ticks, so that none is asked
+     * @param onEnd is run when all of the batch's writes have begun
+     */
     DeliveryBatch(
             Streams.Parts parts,
             StreamOutbox outbox,
@@ -62,6 +65,7 @@ final class DeliveryBatch {
             NameLookups names,
             Executor workers,
             long fromTick,
+            boolean lost,
             Runnable onEnd) {
         this.workers = workers;
         this.parts = parts;
@@ -70,15 +74,16 @@ final class DeliveryBatch {
         this.names = names;
         startMillis = parts.liveness().nowMillis();
         this.fromTick = fromTick;
+        this.lost = lost;
         this.onEnd = onEnd;
+        maker = new EventMaker(parts, outbox.room, room.mostEventBytes(), names, workers, lost, this);
     }
 
-    /** @param lost whether no server has any result for these ticks, so that none is asked */
-    void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
+    void start(List<Subscriber> streams, int mostTicks, Admission admission) {
         compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
             if (!admission.admits(order)) {
                 order.shares().forEach(DeliveryBatch::tellStreams);
-                stepEnded();
+                stepsEnded(1);
                 return;
             }
             order.shares().forEach(share -> pending.add(new Parcel(share)));
@@ -107,16 +112,35 @@ final class DeliveryBatch {
         }
         earlyLookUp = parts.loop().after(Duration.ofMillis(wait), () -> {
             if (ticks.getFirst().hasNames()) {
-                List<Supplier<EventDraft>> drafts = new ArrayList<>();
-                pending.forEach(parcel -> parcel.lines.forEach(line -> {
-                    // Only the loop may pack results that are not final.
-                    PackedEvent soFar = pack(parcel.share, line);
-                    drafts.add(() -> draft(soFar, parcel.share, line));
-                }));
-                workers.execute(() ->
-                        names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, () -> {}));
+                lookUpNamesSoFar();
             }
         });
+    }
+
+    /** It only saves time, so it goes as far as there is room. */
+    private void lookUpNamesSoFar() {
+        long bytes = EventDraft.MOST_BYTES_PER_MATCH
+                * pending.stream()
+                        .flatMap(parcel -> parcel.lines.stream())
+                        .mapToLong(Order.Line::weight)
+                        .sum();
+        EncodingRoom.Grant grant = outbox.room.emptyGrant();
+        LongPredicate mayHold = answers -> bytes + answers <= outbox.room.mostBytes() / 2 && grant.growTo(bytes + answers);
+        if (!mayHold.test(0)) {
+            return;
+        }
+        List<Supplier<EventDraft>> drafts = new ArrayList<>();
+        pending.forEach(parcel -> parcel.lines.forEach(line -> {
+            // Only the loop may pack results that are not final.
+            PackedEvent soFar = pack(parcel.share, line);
+            drafts.add(() -> draft(soFar, parcel.share, line));
+        }));
+        Runnable done = () -> parts.loop().execute(() -> {
+            grant.release();
+            outbox.room.review();
+        });
+        workers.execute(() ->
+                names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, mayHold, done));
     }
 
     /** With most results missing it may be this server that is cut off, and there would be little to save. */
@@ -139,7 +163,8 @@ final class DeliveryBatch {
         return !schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2;
     }
 
-    private long namesUntilMillis() {
+    @Override
+    public long namesUntilMillis() {
         Schedule schedule = parts.schedule();
         if (schedule.manual()) {
             return NameLookups.NO_LIMIT;
@@ -149,7 +174,6 @@ final class DeliveryBatch {
         return isPunctual() && now <= deadline ? deadline - schedule.tickMillis() / 20 : now + PATIENCE_MILLIS;
     }
 
-    /** A worker gets about one write's weight at a time, so that a tick's encoding uses every core. */
     private void release() {
         if (pending.isEmpty()) {
             return;
@@ -159,29 +183,20 @@ final class DeliveryBatch {
         boolean cuts =
                 isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
         cutAt = cuts ? first.answeredCount() : cutAt;
-        List<Load> group = new ArrayList<>();
-        long weight = 0;
+        List<Load> loads = new ArrayList<>();
         int left = 0;
         for (Parcel parcel : pending) {
             Load load = loadOf(parcel, cuts);
-            if (load == null || load.isEarly) {
+            if (load == null || load.isEarly()) {
                 pending.set(left++, parcel);
             }
-            if (load == null) {
-                continue;
-            }
-            group.add(load);
-            for (Order.Line line : load.lines) {
-                weight += line.weight();
-            }
-            if (weight >= Order.WRITE_WEIGHT) {
-                send(group);
-                group = new ArrayList<>();
-                weight = 0;
+            if (load != null) {
+                loads.add(load);
             }
         }
         pending.subList(left, pending.size()).clear();
-        send(group);
+        steps += loads.size();
+        maker.make(loads);
         if (first.isPutOff()) {
             pending.forEach(parcel -> parcel.share.streams().forEach(outbox::putOff));
             pending.clear();
@@ -190,7 +205,7 @@ final class DeliveryBatch {
             releasedMillis = parts.liveness().nowMillis();
             earlyLookUp.cancel();
             lastMoment.cancel();
-            stepEnded();
+            stepsEnded(1);
         }
     }
 
@@ -215,18 +230,9 @@ final class DeliveryBatch {
         return ticks.get((int) (line.tick() - fromTick));
     }
 
-    private void send(List<Load> group) {
-        if (!group.isEmpty()) {
-            steps++;
-            workers.execute(() -> {
-                List<EventDraft> drafts = new ArrayList<>(group.size());
-                for (Load load : group) {
-                    Order.Share share = load.parcel.share;
-                    load.lines.forEach(line -> drafts.add(draft(pack(share, line), share, line)));
-                }
-                names.fill(drafts, namesUntilMillis(), workers, () -> encode(group, drafts));
-            });
-        }
+    @Override
+    public EventDraft draft(Load load, Order.Line line) {
+        return draft(pack(load.share(), line), load.share(), line);
     }
 
     private PackedEvent pack(Order.Share share, Order.Line line) {
@@ -244,53 +250,26 @@ final class DeliveryBatch {
         return new EventDraft(event, line.named(), tick, share.kind().namesVehicles());
     }
 
-    /** On a worker. The drafts are those of each load's lines in turn. */
-    private void encode(List<Load> group, List<EventDraft> drafts) {
-        List<EncodedEvents> encoded = new ArrayList<>(group.size());
-        int from = 0;
-        for (Load load : group) {
-            Order.Share share = load.parcel.share;
-            List<PackedEvent> events = finish(drafts.subList(from, from + load.lines.size()));
-            from += load.lines.size();
-            if (!events.isEmpty() || load.lines.isEmpty()) {
-                encoded.add(new EncodedEvents(events, share.streams(), load.parcel.sent, load.isEarly));
-                encoded.getLast().at(parts.liveness().nowMillis());
-                load.parcel.sent = load.isEarly ? encoded.getLast().tally() : load.parcel.sent;
-            } else {
-                parts.loop().execute(() -> {
-                    room.noteTooLarge(share.kind(), fromTick);
-                    share.streams().forEach(outbox::refuseAsTooLarge);
-                });
-            }
+    @Override
+    public void deliver(List<Load> loads, List<EncodedEvents> events) {
+        boolean heldBack = false;
+        for (Load load : loads) {
+            tellStreams(load.share());
+            load.parcel().busy = false;
+            heldBack |= load.isEarly() && isFinal(load.parcel());
         }
-        parts.loop().execute(() -> {
-            boolean heldBack = false;
-            for (Load load : group) {
-                tellStreams(load.parcel.share);
-                load.parcel.busy = false;
-                heldBack |= load.isEarly && isFinal(load.parcel);
-            }
-            outbox.write(encoded, this::stepEnded);
-            if (heldBack) {
-                release();
-            }
-        });
+        int count = loads.size();
+        outbox.write(events, () -> stepsEnded(count));
+        if (heldBack) {
+            release();
+        }
     }
 
-    /** Ends before an event whose names alone would not fit. No order can know their lengths. */
-    private List<PackedEvent> finish(List<EventDraft> drafts) {
-        List<PackedEvent> events = new ArrayList<>(drafts.size());
-        long left = room.mostEventBytes();
-        for (EventDraft draft : drafts) {
-            long nameBytes = draft.nameBytes();
-            PackedEvent event = nameBytes > left ? null : draft.finish();
-            if (event == null || event.names().mayExceed(left)) {
-                break;
-            }
-            left -= nameBytes;
-            events.add(event);
-        }
-        return events;
+    @Override
+    public void refuse(Load load) {
+        room.noteTooLarge(load.share().kind(), fromTick);
+        load.share().streams().forEach(outbox::refuseAsTooLarge);
+        deliver(List.of(load), List.of());
     }
 
     private static void tellStreams(Order.Share share) {
@@ -311,8 +290,9 @@ final class DeliveryBatch {
         });
     }
 
-    private void stepEnded() {
-        if (--steps == 0) {
+    private void stepsEnded(int count) {
+        steps -= count;
+        if (steps == 0) {
             if (isPunctual() && !ticks.isEmpty()) {
                 outbox.lastWrites.note(fromTick, parts.liveness().nowMillis() - releasedMillis);
             }

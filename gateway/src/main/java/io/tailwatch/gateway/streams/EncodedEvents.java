@@ -3,6 +3,7 @@ package io.tailwatch.gateway.streams;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.FeedPieces.Kind;
 import io.tailwatch.model.wire.PackedEvent;
 import java.util.ArrayList;
@@ -45,10 +46,17 @@ final class EncodedEvents {
     }
 
     /**
+     * @param trueAfterMillis the last deadline among the events that are marked late
      * @param trueUntilMillis the first deadline among the events that are not marked late
      * @param tallies of the events that have results
+     * @param kindAt of a last piece that can still make its event late, or negative
      */
-    record Encoding(byte[] bytes, long trueUntilMillis, List<Tally> tallies) {}
+    record Encoding(byte[] bytes, long trueAfterMillis, long trueUntilMillis, List<Tally> tallies, int kindAt) {
+        /** As they count if that last piece has been marked. */
+        List<Tally> talliesIfLate() {
+            return tallies.stream().map(Tally::madeLate).toList();
+        }
+    }
 
     private static final int STATUSES = Status.values().length;
 
@@ -56,6 +64,12 @@ final class EncodedEvents {
     private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(() -> new ByteWriter(0));
 
     private static final int LARGEST_KEPT_BUFFER = 2 << 20;
+
+    /** For what JSON has beside a match's name, a lag, and an id that has started. */
+    private static final int FIELD_BYTES = 48;
+
+    /** The encoder makes room for the worst result. */
+    private static final int SLACK_BYTES = 1 << 20;
 
     private final List<PackedEvent> events;
 
@@ -68,7 +82,15 @@ final class EncodedEvents {
     /** Set with the first encoding. */
     int size;
 
+    private long packedBytes;
+
+    /** For a large buffer, which growing would copy. */
+    private int bufferBytes;
+
     private @Nullable Encoding encoding;
+
+    /** For readers so slow that an event which is still on time would be late when they had it. */
+    private @Nullable Encoding later;
 
     /** Of the first event's earlier pieces. They count with its last, which may make them late. */
     private final Tally earlier;
@@ -101,22 +123,67 @@ final class EncodedEvents {
                         : Sink.Urgency.ONE_ON_TIME;
     }
 
-    /** On any thread. */
-    synchronized Encoding at(long nowMillis) {
+    /**
+     * Says what encoding them takes of the heap.
+     *
+     * @param plainBytes about their size without names
+     */
+    long reserve(long plainBytes) {
+        long nameBytes = 0;
+        long started = 0;
+        for (PackedEvent event : events) {
+            packedBytes += event.records().length + event.names().vehicles().length;
+            nameBytes += event.names().mostBytes(!format().isBinary());
+            started += event.started().size();
+        }
+        long bytes = plainBytes + nameBytes + FIELD_BYTES * started;
+        if (nameBytes > LARGEST_KEPT_BUFFER) {
+            // The fields' names are a third more at most.
+            bufferBytes = (int) Math.min(Integer.MAX_VALUE / 2, bytes + plainBytes / 3 + SLACK_BYTES);
+        }
+        return packedBytes + bytes + Math.max(bytes, bufferBytes);
+    }
+
+    /** Once they have been encoded. */
+    long heldBytes() {
+        return packedBytes + size;
+    }
+
+    private Format format() {
+        return streams.getFirst().subscription.format();
+    }
+
+    /**
+     * On any thread.
+     *
+     * @param writingMillis how long their write is expected to take
+     */
+    synchronized Encoding at(long nowMillis, long writingMillis) {
         if (encoding == null || nowMillis > encoding.trueUntilMillis()) {
-            encoding = encode(nowMillis);
+            // The old one need not wait for the new.
+            encoding = null;
+            encoding = later != null && nowMillis <= later.trueUntilMillis() ? later : encode(nowMillis);
+            later = null;
             size = size == 0 ? encoding.bytes().length : size;
         }
-        return encoding;
+        if (isEarly || encoding.kindAt() >= 0 || nowMillis + writingMillis <= encoding.trueUntilMillis()) {
+            return encoding;
+        }
+        later = later == null ? encode(encoding.trueUntilMillis() + 1) : later;
+        return later;
     }
 
     private Encoding encode(long nowMillis) {
         ByteWriter out = BUFFERS.get();
         out.truncate(0);
+        out.reserve(bufferBytes);
+        int lastStart = 0;
         List<Tally> tallies = new ArrayList<>(events.size());
+        long trueAfter = FeedEvent.NO_DEADLINE;
         long trueUntil = Long.MAX_VALUE;
         for (PackedEvent event : events) {
             boolean late = event.isLateAt(nowMillis);
+            trueAfter = late ? event.deadlineMillis() : trueAfter;
             PackedEvent sent = late ? event.late() : event;
             if (event.results() > 0 || !earlier.equals(Tally.NONE)) {
                 if (!isEarly) {
@@ -126,14 +193,17 @@ final class EncodedEvents {
                     trueUntil = Math.min(trueUntil, event.deadlineMillis());
                 }
             }
-            streams.getFirst()
-                    .subscription
-                    .format()
-                    .encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
+            lastStart = out.size();
+            format().encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
         }
+        boolean endsApart = format() == Format.BINARY_IN_PIECES
+                && !isEarly
+                && out.size() > Sink.SLICE_BYTES
+                && trueUntil == events.getLast().deadlineMillis();
+        int kindAt = endsApart ? FeedPieces.endApart(events.getLast(), lastStart, out) : -1;
         if (out.array().length > LARGEST_KEPT_BUFFER) {
             BUFFERS.remove();
         }
-        return new Encoding(Arrays.copyOf(out.array(), out.size()), trueUntil, tallies);
+        return new Encoding(Arrays.copyOf(out.array(), out.size()), trueAfter, trueUntil, tallies, kindAt);
     }
 }

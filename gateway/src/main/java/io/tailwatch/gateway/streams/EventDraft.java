@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that its queries name, since regions go by numbers, and another name may hold one. For one thread at a time.
  */
 final class EventDraft {
+    /** Packed, with its number and a short name or a place for a long one. */
+    static final long MOST_BYTES_PER_MATCH = 100;
+
     private static final long[] NO_NUMBERS = {};
 
     private final PackedEvent event;

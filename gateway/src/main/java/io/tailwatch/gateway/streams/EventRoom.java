@@ -10,8 +10,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Reserves the heap for large events before they are collected and encoded. The {@link StreamOutbox} counts them only afterwards, when
- * any number may have been begun. On the loop, but for {@link #isTooLarge}.
+ * Gives large batches their turns before their results are collected, and refuses events that would never fit. The {@link EncodingRoom}
+ * bounds what is made of those results. On the loop, but for {@link #isTooLarge}.
  */
 final class EventRoom {
     /** An event takes about three times its size while it is encoded. */
@@ -40,7 +40,7 @@ final class EventRoom {
         loop = parts.loop();
         book = parts.book();
         mostEventBytes =
-                Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, StreamOutbox.MAX_BYTES, MOST_EVENT_BYTES);
+                Math.min(parts.platform().heapBytes() / HEAP_DIVISOR, MOST_EVENT_BYTES);
     }
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */

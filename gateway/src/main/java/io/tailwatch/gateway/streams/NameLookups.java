@@ -4,6 +4,7 @@ import io.tailwatch.log.Layout;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.HeldNames;
 import io.tailwatch.log.ShardHash;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.runtime.Futures;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Gets the names that events need from this server's cache, and the rest from their shards. See journal/names-in-results.md. */
 final class NameLookups {
@@ -32,6 +34,16 @@ final class NameLookups {
 
     /** A reply is then 8 MB at most. */
     private static final int MOST_A_QUESTION = 8192;
+
+    /** What a name may take until its answer tells: in a reply, and as an entry of a table. */
+    private static final int MOST_ANSWER_BYTES = 2 * Names.MAX_BYTES + 128;
+
+    private static final int ANSWER_BYTES = 96;
+
+    /** The unknown answers to one round of questions may take this part of the heap. */
+    private static final int HEAP_DIVISOR = 48;
+
+    private static final long MOST_ROUND_BYTES = 256L << 20;
 
     private static final int MANY_NAMES = 128;
 
@@ -46,6 +58,7 @@ final class NameLookups {
     private final PositionLog log;
     private final int shards;
     private final NameCache cache;
+    private final long mostARound;
     private boolean isSweepDue;
 
     NameLookups(Streams.Parts parts, PositionLog log, int shards) {
@@ -53,6 +66,7 @@ final class NameLookups {
         this.log = log;
         this.shards = shards;
         cache = new NameCache(NameCache.boundIn(parts.platform().heapBytes()));
+        mostARound = Math.min(parts.platform().heapBytes() / HEAP_DIVISOR, MOST_ROUND_BYTES) / MOST_ANSWER_BYTES;
     }
 
     NameCache cache() {
@@ -66,8 +80,10 @@ final class NameLookups {
     /**
      * Gives the drafts all the names that can be had by that time, and then runs the task. Called on one of these workers, as
      * the task is.
+     *
+     * @param mayHold is asked whether the answers may take so many bytes in all. If not, no more are asked for.
      */
-    void fill(List<EventDraft> drafts, long untilMillis, Executor workers, Runnable task) {
+    void fill(List<EventDraft> drafts, long untilMillis, Executor workers, LongPredicate mayHold, Runnable task) {
         Map<Long, List<EventDraft>> lacking = new TreeMap<>();
         for (EventDraft draft : drafts) {
             draft.fillFrom(cache);
@@ -75,31 +91,14 @@ final class NameLookups {
                 lacking.computeIfAbsent(draft.tick(), _ -> new ArrayList<>()).add(draft);
             }
         }
-        // An answer for one tick mostly holds for the later ones, so a stream that catches up first asks each number
-        // once.
-        Runnable rest = lacking.size() > 1 ? () -> ask(lacking, false, untilMillis, workers, task) : task;
-        ask(lacking, true, untilMillis, workers, rest);
-    }
-
-    private void ask(
-            Map<Long, List<EventDraft>> byTick, boolean once, long untilMillis, Executor workers, Runnable task) {
-        List<Question> questions = questions(byTick, once);
-        if (questions.isEmpty()) {
+        if (lacking.isEmpty()) {
             task.run();
             return;
         }
-        parts.loop()
-                .execute(() -> new Round(
-                                questions,
-                                untilMillis,
-                                replies -> workers.execute(() -> {
-                                    Long2ObjectMap<List<byte[]>> answers = takeIn(questions, replies);
-                                    byTick.values()
-                                            .forEach(drafts -> drafts.forEach(draft ->
-                                                    draft.fillFrom(number -> answers.getOrDefault(number, List.of()))));
-                                    task.run();
-                                }))
-                        .begin());
+        // An answer for one tick mostly holds for the later ones, so a stream that catches up first asks each number
+        // once.
+        var inquiry = new Inquiry(lacking, untilMillis, workers, mayHold);
+        inquiry.ask(true, lacking.size() > 1 ? () -> inquiry.ask(false, task) : task);
     }
 
     private List<Question> questions(Map<Long, List<EventDraft>> byTick, boolean once) {
@@ -121,31 +120,15 @@ final class NameLookups {
                     }));
             for (int shard = 0; shard < byShard.length; shard++) {
                 LongArrayList numbers = byShard[shard];
-                for (int from = 0; from < numbers.size(); from += MOST_A_QUESTION) {
-                    int to = Math.min(numbers.size(), from + MOST_A_QUESTION);
+                int most = Math.clamp(mostARound, 1, MOST_A_QUESTION);
+                for (int from = 0; from < numbers.size(); from += most) {
+                    int to = Math.min(numbers.size(), from + most);
                     questions.add(new Question(
                             layout.firstShard() + shard, tick, Arrays.copyOfRange(numbers.elements(), from, to)));
                 }
             }
         });
         return questions;
-    }
-
-    /** The drafts are filled from the answers themselves, which a full cache may not keep. */
-    private Long2ObjectMap<List<byte[]>> takeIn(List<Question> questions, List<CompletableFuture<HeldNames>> replies) {
-        Long2ObjectMap<List<byte[]>> answers = new Long2ObjectOpenHashMap<>(
-                questions.stream().mapToInt(question -> question.numbers.length).sum());
-        for (int i = 0; i < questions.size(); i++) {
-            if (replies.get(i).state() == Future.State.SUCCESS) {
-                byte[][] entries = entriesOf(questions.get(i), replies.get(i).resultNow());
-                cache.put(entries);
-                for (byte[] entry : entries) {
-                    answers.computeIfAbsent(CachedName.number(entry), _ -> new ArrayList<>(1))
-                            .add(entry);
-                }
-            }
-        }
-        return answers;
     }
 
     private static byte[][] entriesOf(Question question, HeldNames held) {
@@ -185,6 +168,72 @@ final class NameLookups {
                                     }
                                 });
                             }));
+        }
+    }
+
+    /** Asks for what some drafts lack, a round at a time. On workers. */
+    private final class Inquiry {
+        private final Map<Long, List<EventDraft>> byTick;
+        private final long untilMillis;
+        private final Executor workers;
+        private final LongPredicate mayHold;
+
+        /** The drafts are filled from these, which a full cache may not keep. */
+        private final Long2ObjectMap<List<byte[]>> answers = new Long2ObjectOpenHashMap<>();
+
+        private long answerBytes;
+
+        Inquiry(Map<Long, List<EventDraft>> byTick, long untilMillis, Executor workers, LongPredicate mayHold) {
+            this.byTick = byTick;
+            this.untilMillis = untilMillis;
+            this.workers = workers;
+            this.mayHold = mayHold;
+        }
+
+        void ask(boolean once, Runnable task) {
+            askInRounds(questions(byTick, once), () -> {
+                byTick.values()
+                        .forEach(drafts -> drafts.forEach(
+                                draft -> draft.fillFrom(number -> answers.getOrDefault(number, List.of()))));
+                task.run();
+            });
+        }
+
+        private void askInRounds(List<Question> left, Runnable task) {
+            int count = 0;
+            long numbers = 0;
+            while (count < left.size() && (count == 0 || numbers + left.get(count).numbers.length <= mostARound)) {
+                numbers += left.get(count++).numbers.length;
+            }
+            if (count == 0 || !mayHold.test(answerBytes + MOST_ANSWER_BYTES * numbers)) {
+                task.run();
+                return;
+            }
+            List<Question> round = left.subList(0, count);
+            List<Question> rest = left.subList(count, left.size());
+            parts.loop()
+                    .execute(() -> new Round(
+                                    round,
+                                    untilMillis,
+                                    replies -> workers.execute(() -> {
+                                        takeIn(round, replies);
+                                        askInRounds(parts.liveness().nowMillis() < untilMillis ? rest : List.of(), task);
+                                    }))
+                            .begin());
+        }
+
+        private void takeIn(List<Question> questions, List<CompletableFuture<HeldNames>> replies) {
+            for (int i = 0; i < questions.size(); i++) {
+                if (replies.get(i).state() == Future.State.SUCCESS) {
+                    byte[][] entries = entriesOf(questions.get(i), replies.get(i).resultNow());
+                    cache.put(entries);
+                    for (byte[] entry : entries) {
+                        answerBytes += ANSWER_BYTES + entry.length;
+                        answers.computeIfAbsent(CachedName.number(entry), _ -> new ArrayList<>(1))
+                                .add(entry);
+                    }
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Where a stream's bytes go: an HTTP response, or a simulated client. No method may block. */
@@ -21,8 +22,18 @@ public interface Sink {
          */
         byte @Nullable [] begin();
 
-        /** The network has taken some more of them. */
-        void progressed();
+        /** The network has taken another slice of them, for which it needed so long. */
+        void progressed(long nanos);
+
+        /** How long {@link #lastSlice} must wait, as for an event that was marked late and has proved quick to write. Then ask again. */
+        long millisUntilLastSlice();
+
+        /**
+         * The last {@link #SLICE_BYTES} of them, or null if they may not be sent. Lateness is judged again, so a sink that writes in
+         * slices calls it when these are about to be written.
+         */
+        @Nullable
+        ByteBuffer lastSlice();
 
         /** The network has taken the last. */
         void finished();

@@ -1,11 +1,15 @@
 package io.tailwatch.gateway.streams;
 
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
+import io.tailwatch.model.wire.FeedPieces;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,10 +29,14 @@ final class StreamOutbox {
 
     private static final Duration ASK_AGAIN = Duration.ofMillis(10);
 
+    /** A write may take so many times as long as its stream's last did. */
+    private static final double WRITING_MARGIN = 1.25;
+
     /** How long a subscriber may take nothing. */
     private static final long STALL_MILLIS = 30_000;
 
     final LastWrites lastWrites;
+    final EncodingRoom room;
 
     private final Streams.Parts parts;
     private final Streams streams;
@@ -45,6 +53,7 @@ final class StreamOutbox {
         this.parts = parts;
         this.streams = streams;
         lastWrites = new LastWrites(parts.schedule());
+        room = new EncodingRoom(parts.platform().heapBytes());
     }
 
     /** Hands the events to their streams' sinks, and says when all of those have begun to write. */
@@ -82,10 +91,14 @@ final class StreamOutbox {
     }
 
     /** A result is neither exact nor late until the time is certain again, which takes a round trip. */
+    private boolean awaitsTheTime() {
+        return parts.liveness().mayBeBehind() && parts.liveness().hasMajority();
+    }
+
     private void handOver(Write write) {
         if (write.stream.ended) {
             write.begun.run();
-        } else if (!parts.liveness().mayBeBehind() || !parts.liveness().hasMajority()) {
+        } else if (!awaitsTheTime()) {
             write.stream.sink.write(write);
         } else {
             parts.loop().after(ASK_AGAIN, () -> handOver(write));
@@ -111,6 +124,7 @@ final class StreamOutbox {
         for (Write write = first; write != null; write = write.next) {
             uncount(write);
         }
+        room.review();
         return first != null;
     }
 
@@ -123,6 +137,9 @@ final class StreamOutbox {
     private void count(EncodedEvents events, long sign, boolean onlyHolder) {
         bytes += sign * (Math.min(events.size, Sink.SLICE_BYTES) + (onlyHolder ? events.size : 0L));
         largeBytes += onlyHolder && events.size > LARGE_BYTES ? sign * events.size : 0;
+        if (onlyHolder) {
+            room.count(events.heldBytes(), sign);
+        }
     }
 
     long bytes() {
@@ -139,7 +156,7 @@ final class StreamOutbox {
      * Each tick brings another large event, so beyond two of those they keep it for only two ticks.
      */
     void closeStalled(long nowMillis) {
-        boolean pressed = bytes > MAX_BYTES;
+        boolean pressed = bytes > MAX_BYTES || room.isAwaited();
         long patience = parts.schedule().tickMillis() / 2;
         List<Subscriber> stalled = new ArrayList<>();
         for (Write write : writes.values()) {
@@ -168,6 +185,7 @@ final class StreamOutbox {
                 }
             }
         }
+        room.review();
     }
 
     private final class Write implements Sink.Write {
@@ -177,6 +195,11 @@ final class StreamOutbox {
         final long startMillis;
         volatile long progressMillis;
         volatile boolean hasBegun;
+
+        // On the sink's thread.
+        private EncodedEvents.@Nullable Encoding encoding;
+        private long writingNanos;
+        private boolean isMetered;
 
         /** The next piece of its event, if that came before this had finished. */
         @Nullable
@@ -202,29 +225,86 @@ final class StreamOutbox {
         @Override
         public byte @Nullable [] begin() {
             begun.run();
-            EncodedEvents.Encoding encoding;
+            long writingMillis =
+                    (long) (WRITING_MARGIN * stream.millisPerByte * Math.max(0, events.size - Sink.SLICE_BYTES));
+            EncodedEvents.Encoding chosen;
             long now = parts.liveness().latestMillis();
             do {
-                encoding = events.at(now);
+                chosen = events.at(now, writingMillis);
                 now = parts.liveness().latestMillis();
-            } while (now > encoding.trueUntilMillis());
+            } while (now > chosen.trueUntilMillis());
             if (!parts.liveness().hasMajority()) {
-                parts.loop().execute(() -> streams.end(stream, Ending.NO_MAJORITY));
+                breakOff(Ending.NO_MAJORITY);
                 return null;
             }
             progressMillis = parts.liveness().nowMillis();
             hasBegun = true;
-            parts.meters().delivered(stream, encoding, now);
-            return encoding.bytes();
+            encoding = chosen;
+            if (chosen.bytes().length <= Sink.SLICE_BYTES) {
+                meter(chosen.tallies(), now);
+            }
+            return chosen.bytes();
         }
 
         @Override
-        public void progressed() {
+        public void progressed(long nanos) {
             progressMillis = parts.liveness().nowMillis();
+            writingNanos += nanos;
+        }
+
+        @Override
+        public long millisUntilLastSlice() {
+            boolean isUnsure = encoding().trueUntilMillis() != Long.MAX_VALUE && awaitsTheTime();
+            long millis = isUnsure
+                    ? ASK_AGAIN.toMillis()
+                    : encoding().trueAfterMillis() + 1 - parts.liveness().latestMillis();
+            progressMillis = parts.liveness().nowMillis() + Math.max(0, millis);
+            return millis;
+        }
+
+        /** An event whose marks have become false is never completed, and its subscriber gets it as late when it resumes. */
+        @Override
+        public @Nullable ByteBuffer lastSlice() {
+            byte[] all = encoding().bytes();
+            int from = all.length - Sink.SLICE_BYTES;
+            stream.millisPerByte = writingNanos / 1e6 / Math.max(from, Sink.SLICE_BYTES);
+            if (!parts.liveness().hasMajority()) {
+                breakOff(Ending.NO_MAJORITY);
+                return null;
+            }
+            long now = parts.liveness().latestMillis();
+            if (events.isEarly || now <= encoding().trueUntilMillis()) {
+                meter(encoding().tallies(), now);
+                return ByteBuffer.wrap(all, from, Sink.SLICE_BYTES);
+            }
+            if (encoding().kindAt() < from) {
+                breakOff(Ending.PAST_DEADLINE);
+                return null;
+            }
+            byte[] marked = Arrays.copyOfRange(all, from, all.length);
+            FeedPieces.markLate(marked, encoding().kindAt() - from);
+            meter(encoding().talliesIfLate(), now);
+            return ByteBuffer.wrap(marked);
+        }
+
+        private EncodedEvents.Encoding encoding() {
+            return Objects.requireNonNull(encoding);
+        }
+
+        private void meter(List<EncodedEvents.Tally> tallies, long nowMillis) {
+            if (!isMetered) {
+                isMetered = true;
+                parts.meters().delivered(stream, tallies, nowMillis);
+            }
+        }
+
+        private void breakOff(Ending ending) {
+            parts.loop().execute(() -> streams.end(stream, ending));
         }
 
         @Override
         public void finished() {
+            meter(encoding().tallies(), progressMillis);
             finished.add(this);
             if (!pickUpDue.getAndSet(true)) {
                 parts.loop().after(PICK_UP, StreamOutbox.this::pickUp);

@@ -32,6 +32,9 @@ final class Subscriber {
     /** Whether its batch is one step of catching up, after which it does not queue anew. */
     boolean keepsPlace;
 
+    /** What its network needed in its last write of several slices. */
+    volatile double millisPerByte;
+
     long lastWriteMillis;
     boolean ended;
 

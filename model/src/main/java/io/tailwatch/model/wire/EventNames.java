@@ -2,7 +2,6 @@ package io.tailwatch.model.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tailwatch.model.Names;
 import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ResultNames;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record EventNames(List<QueryNames> queries, byte[] vehicles) {
     public static final EventNames NONE = new EventNames(List.of(), new byte[0]);
+
+    /** For each char of a string. */
+    private static final int MOST_UTF8_BYTES = 3;
 
     static EventNames of(List<Result> results) {
         if (results.stream().allMatch(result -> result.names().isEmpty())) {
@@ -38,20 +40,19 @@ public record EventNames(List<QueryNames> queries, byte[] vehicles) {
         return new EventNames(queries, vehicles.toArray());
     }
 
-    /** Whether they may take over so many bytes as JSON, which escapes all but ASCII. Few events need counting. */
-    public boolean mayExceed(long bytes) {
-        if (JsonText.MOST_GROWTH * (vehicles.length + 2L * Names.MAX_BYTES * queries.size()) <= bytes) {
-            return false;
-        }
-        long most = JsonText.mostBytes(vehicles);
+    /** The most that their texts take in an event. JSON escapes all but ASCII. */
+    public long mostBytes(boolean asJson) {
+        long chars = 0;
         for (QueryNames names : queries) {
-            most += mostBytes(names.query()) + mostBytes(names.rider());
+            chars += length(names.query()) + length(names.rider());
         }
-        return most > bytes;
+        return asJson
+                ? JsonText.mostBytes(vehicles) + JsonText.MOST_GROWTH * chars
+                : vehicles.length + MOST_UTF8_BYTES * chars;
     }
 
-    private static long mostBytes(@Nullable String name) {
-        return name == null ? 0 : JsonText.mostBytes(name.getBytes(UTF_8));
+    private static long length(@Nullable String name) {
+        return name == null ? 0 : name.length();
     }
 
     QueryNames ofResult(int result) {

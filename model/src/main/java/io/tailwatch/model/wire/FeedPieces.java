@@ -35,6 +35,25 @@ public final class FeedPieces {
         FeedCodec.end(start, out);
     }
 
+    /**
+     * Makes the frame that starts there an early piece, and adds a last one with no results. Only that need be changed if
+     * the deadline passes while the rest is written. Says where its kind is.
+     */
+    @SuppressWarnings("EnumOrdinal")
+    public static int endApart(PackedEvent event, int start, ByteWriter out) {
+        out.array()[start + FeedCodec.LENGTH_BYTES] = (byte) Kind.EARLY.ordinal();
+        int kindAt = out.size() + FeedCodec.LENGTH_BYTES;
+        var end = new PackedEvent(event.tick(), event.deadlineMillis(), new byte[0], new int[0], event.started());
+        write(end.ofFeed(event.partial(), event.positions()), Kind.LAST, out);
+        return kindAt;
+    }
+
+    /** @param kindAt as {@link #endApart} gave it */
+    @SuppressWarnings("EnumOrdinal")
+    public static void markLate(byte[] frames, int kindAt) {
+        frames[kindAt] = (byte) Kind.LAST_AND_LATE.ordinal();
+    }
+
     /** Takes the bytes that follow a frame's length, if there are any. Null until an event is whole. */
     public @Nullable FeedEvent take(byte[] payload) {
         ByteReader in = new ByteReader(payload);

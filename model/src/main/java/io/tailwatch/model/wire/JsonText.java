@@ -21,8 +21,15 @@ final class JsonText {
 
     static long mostBytes(byte[] text) {
         long bytes = 0;
-        for (byte next : text) {
-            bytes += next < 0 ? MOST_GROWTH / 2 : next < ' ' ? MOST_GROWTH : next == '"' || next == '\\' ? 2 : 1;
+        int at = 0;
+        while (at < text.length) {
+            if (at + Long.BYTES <= text.length && isPlain((long) LONGS.get(text, at))) {
+                bytes += Long.BYTES;
+                at += Long.BYTES;
+            } else {
+                byte next = text[at++];
+                bytes += next < 0 ? MOST_GROWTH / 2 : next < ' ' ? MOST_GROWTH : next == '"' || next == '\\' ? 2 : 1;
+            }
         }
         return bytes;
     }

@@ -8,6 +8,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
 
 /** Writes a stream to its HTTP response, on the connection's event loop. */
 final class ResponseSink implements Sink {
@@ -41,29 +42,50 @@ final class ResponseSink implements Sink {
     public void write(Write write) {
         turns.execute(write.urgency(), () -> {
             byte[] bytes = write.begin();
-            if (bytes != null) {
+            if (bytes == null) {
+                return;
+            }
+            if (bytes.length <= SLICE_BYTES) {
+                send(ByteBuffer.wrap(bytes), false, write::finished);
+            } else {
                 writeFrom(0, bytes, write);
             }
         });
     }
 
-    /** Other streams get their turn between slices. */
+    /** The first slice is the short one, so that the last has all that may have to change. */
     private void writeFrom(int at, byte[] bytes, Write write) {
-        if (response.closed()) {
+        int end = at + (bytes.length - at - 1) % SLICE_BYTES + 1;
+        if (end == bytes.length) {
+            writeLastSlice(write);
             return;
         }
-        int length = Math.min(SLICE_BYTES, bytes.length - at);
-        inEvent = at + length < bytes.length;
-        response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, at, length)))
-                .onFailure(_ -> Connections.breakOff(request.connection()))
-                .onSuccess(_ -> {
-                    if (at + length == bytes.length) {
-                        write.finished();
-                    } else {
-                        write.progressed();
-                        turns.execute(write.urgency(), () -> writeFrom(at + length, bytes, write));
-                    }
-                });
+        long startNanos = System.nanoTime();
+        send(ByteBuffer.wrap(bytes, at, end - at), true, () -> {
+            write.progressed(System.nanoTime() - startNanos);
+            turns.resume(write.urgency(), () -> writeFrom(end, bytes, write));
+        });
+    }
+
+    private void writeLastSlice(Write write) {
+        long waitMillis = write.millisUntilLastSlice();
+        if (waitMillis > 0 && !response.closed()) {
+            turns.after(waitMillis, write.urgency(), () -> writeLastSlice(write));
+        } else if (!response.closed()) {
+            ByteBuffer slice = write.lastSlice();
+            if (slice != null) {
+                send(slice, false, write::finished);
+            }
+        }
+    }
+
+    private void send(ByteBuffer slice, boolean hasMore, Runnable onTaken) {
+        if (!response.closed()) {
+            inEvent = hasMore;
+            response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(slice)))
+                    .onFailure(_ -> Connections.breakOff(request.connection()))
+                    .onSuccess(_ -> onTaken.run());
+        }
     }
 
     /** The next write can overtake it, if both come while the loop looks for its next turn. */

@@ -4,9 +4,10 @@ import io.netty.channel.EventLoop;
 import io.tailwatch.gateway.streams.Sink.Urgency;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,8 +27,8 @@ final class StreamTurns {
 
     private final ContextInternal context;
     private final EventLoop loop;
-    private final List<Queue<Runnable>> byUrgency = Stream.of(Urgency.values())
-            .<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>())
+    private final List<Deque<Runnable>> byUrgency = Stream.of(Urgency.values())
+            .<Deque<Runnable>>map(_ -> new ConcurrentLinkedDeque<>())
             .toList();
     private final AtomicBoolean due = new AtomicBoolean();
 
@@ -39,6 +40,25 @@ final class StreamTurns {
     @SuppressWarnings("EnumOrdinal")
     void execute(Urgency urgency, Runnable write) {
         byUrgency.get(urgency.ordinal()).add(write);
+        wake();
+    }
+
+    /** For the next slice of an event. Those that are on time go one after another, since in turns all would end late together. */
+    @SuppressWarnings("EnumOrdinal")
+    void resume(Urgency urgency, Runnable write) {
+        if (urgency == Urgency.LATE) {
+            execute(urgency, write);
+        } else {
+            byUrgency.get(urgency.ordinal()).addFirst(write);
+            wake();
+        }
+    }
+
+    void after(long millis, Urgency urgency, Runnable write) {
+        context.setTimer(millis, _ -> resume(urgency, write));
+    }
+
+    private void wake() {
         if (!due.getAndSet(true)) {
             try {
                 loop.execute(() -> turn(SHORTEST_TURN_NANOS));

@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,7 +31,17 @@ class ResponseSinkTest {
         }
 
         @Override
-        public void progressed() {}
+        public void progressed(long nanos) {}
+
+        @Override
+        public long millisUntilLastSlice() {
+            return 0;
+        }
+
+        @Override
+        public ByteBuffer lastSlice() {
+            return UTF_8.encode(EVENT.substring(2 * Sink.SLICE_BYTES));
+        }
 
         @Override
         public void finished() {
