@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,25 @@ final class Admission {
                             .formatted(load.standing(), load.sumOfK(), room)
                     + (rowsPercent == 0 ? "" : ". The ids of the last hour take %d%% of it".formatted(rowsPercent)));
         }
+        if (limit != null && limit.ofRider() != null) {
+            requireRoomOfRiders(table.riderLoads(), fresh, limit.ofRider());
+        }
         if (draft.rows.areKept()) {
             fresh.forEach(query -> requireRoomInId(table, query.id()));
+        }
+    }
+
+    private static void requireRoomOfRiders(RiderLoads loads, Collection<Query> fresh, QueryLimit.OfRider limit) {
+        var added = new Long2LongOpenHashMap(fresh.size());
+        for (Query query : fresh) {
+            long bytes = limit.cost().of(QueryLoad.of(query));
+            if (loads.costOf(query.rider(), limit.cost()) + added.addTo(query.rider(), bytes) + bytes
+                    > limit.maxBytes()) {
+                throw full(
+                        ("the memory for the queries of rider %d is full: one server answers them all, and has room for"
+                                        + " about %d like this; end some, lower k, or raise -Xmx in TAILWATCH_JAVA_OPTS")
+                                .formatted(query.rider(), limit.maxBytes() / bytes));
+            }
         }
     }
 

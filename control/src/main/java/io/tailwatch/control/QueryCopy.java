@@ -38,8 +38,11 @@ public final class QueryCopy {
     /** What the table will amount to, as far as the file has been read. */
     private QueryLoad load = QueryLoad.NONE;
 
+    /** For an id that a file of changes has had to leave out. Its later ids are still taken, since they may make room for the next copy. */
+    private @Nullable ChangeException refusal;
+
     private boolean begun;
-    private boolean done;
+    private boolean isRead;
 
     QueryCopy(QueryFileReader file, QueryLimit limit) {
         this.file = file;
@@ -72,20 +75,23 @@ public final class QueryCopy {
     private CompletableFuture<Void> runOn(Control control, Executor reading) {
         return CompletableFuture.supplyAsync(() -> next(control.view().state()), reading)
                 .thenCompose(control::submit)
-                .thenCompose(_ -> done ? CompletableFuture.completedFuture(null) : runOn(control, reading));
+                .thenCompose(_ -> isDone() ? CompletableFuture.completedFuture(null) : runOn(control, reading));
     }
 
     boolean isDone() {
-        return done;
+        return isRead && refusal == null;
     }
 
     /** @param here shows the command before this one */
     Command.CopyQueries next(ControlState here) {
+        if (isRead && refusal != null) {
+            throw refusal;
+        }
         var rows = new CopiedRows(new ArrayList<>(), new ArrayList<>());
         List<FeedRow> feeds = new ArrayList<>();
         try {
             if (begun) {
-                done = addIds(here, rows) && addFeeds(feeds) && addChanges(rows);
+                isRead = addIds(here, rows) && addFeeds(feeds) && addChanges(rows);
             } else {
                 // The first has no rows. After it no older copy can change the table that the file is compared with.
                 begun = true;
@@ -106,7 +112,7 @@ public final class QueryCopy {
                 rows.encode(),
                 header.forgotten(),
                 header.forgottenThrough(),
-                done,
+                isDone(),
                 header.hasRows() ? new Command.CopyQueries.Remembered(RowCodec.encode(ofIds), feeds) : null,
                 header.hasRows() || shown.equals(Restored.NEVER) ? header.restored() : shown);
     }
@@ -126,9 +132,9 @@ public final class QueryCopy {
             } else {
                 lastId = theirs.id();
                 OfId own = here.known(lastId);
-                admit(own, theirs, here.rows().bytes());
-                if (!own.lives().equals(theirs.lives())
-                        || (header.hasRows() && !own.rows().equals(theirs.rows()))) {
+                if (admit(own, theirs, here.rows().bytes())
+                        && (!own.lives().equals(theirs.lives())
+                                || (header.hasRows() && !own.rows().equals(theirs.rows())))) {
                     rows.ids().add(theirs);
                     room -= Math.max(theirs.lives().size(), theirs.rows().size());
                     for (Life life : theirs.lives()) {
@@ -149,24 +155,31 @@ public final class QueryCopy {
         return header.hasRows() ? here.idAfter(lastId) : here.queries().idAfter(lastId);
     }
 
-    private void admit(OfId own, OfId theirs, long bytesOfRows) {
+    private boolean admit(OfId own, OfId theirs, long bytesOfRows) {
+        QueryLoad before = load;
         if (header.since() != null) {
             listed.add(lastId);
             own.lives().forEach(life -> count(life, -1));
         }
-        long before = limit.bytesOf(load);
         theirs.lives().forEach(life -> count(life, 1));
-        QueryLoad all = load.plusBytes(bytesOfRows);
-        boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > before;
+        boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > limit.bytesOf(before);
         boolean rowsGrow =
                 own.lives().isEmpty() && theirs.rows().size() > own.rows().size();
-        if ((queriesGrow && limit.bytesOf(all) > limit.maxBytes()) || (rowsGrow && !limit.hasRoomForRows(all))) {
-            throw new ChangeException(
-                    ChangeException.Kind.TOO_MANY,
-                    ("the memory for queries and their results is full after %d of them: raise -Xmx in"
-                                    + " TAILWATCH_JAVA_OPTS, or use more servers")
-                            .formatted(load.held() - theirs.lives().size()));
+        if (!(queriesGrow || rowsGrow) || limit.holdsCopy(load, bytesOfRows)) {
+            return true;
         }
+        load = before;
+        refusal = refusal != null
+                ? refusal
+                : new ChangeException(
+                        ChangeException.Kind.TOO_MANY,
+                        ("the memory for queries and their results is full after %d of them: raise -Xmx in"
+                                        + " TAILWATCH_JAVA_OPTS, or use more servers")
+                                .formatted(load.held()));
+        if (header.since() == null) {
+            throw refusal;
+        }
+        return false;
     }
 
     private boolean addFeeds(List<FeedRow> feeds) throws IOException {

@@ -14,25 +14,27 @@ import org.jspecify.annotations.Nullable;
  * @param sumOfK over the standing ones, each as it is {@link #chargedK charged}
  * @param extraBytes what the held ones' excluded ids, names and feeds can cost, and the rows of ids and feeds
  * @param trails the standing trail queries
+ * @param excluded the ids that the standing ones exclude
  */
-public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, long trails) {
+public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, long trails, long excluded) {
     public static final QueryLoad NONE = new QueryLoad(0, 0, 0);
 
     public QueryLoad(long held, long standing, long sumOfK) {
-        this(held, standing, sumOfK, 0, 0);
+        this(held, standing, sumOfK, 0, 0, 0);
     }
 
-    static QueryLoad of(Query standing) {
+    public static QueryLoad of(Query standing) {
         return new QueryLoad(
                 1,
                 1,
                 chargedK(standing.k(), standing.measure()),
                 extraBytesOf(standing.feed(), standing.exclude().size(), standing.names()),
-                standing.measure() == Measure.TRAIL ? 1 : 0);
+                standing.measure() == Measure.TRAIL ? 1 : 0,
+                standing.exclude().size());
     }
 
     /** A trail query keeps as much as a plain one with this k. journal/trail.md has the measurements. */
-    static int chargedK(int k, Measure measure) {
+    public static int chargedK(int k, Measure measure) {
         return measure == Measure.TRAIL ? 2 * k + 20 : k;
     }
 
@@ -54,7 +56,7 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, 
     }
 
     QueryLoad plusBytes(long more) {
-        return new QueryLoad(held, standing, sumOfK, extraBytes + more, trails);
+        return new QueryLoad(held, standing, sumOfK, extraBytes + more, trails, excluded);
     }
 
     /** What every server holds, whichever regions the riders are in. */
@@ -67,12 +69,13 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, 
         return trails > 0 ? Measure.TRAIL : Measure.SAME_TICK;
     }
 
-    QueryLoad plus(QueryLoad other) {
+    public QueryLoad plus(QueryLoad other) {
         return new QueryLoad(
                 held + other.held,
                 standing + other.standing,
                 sumOfK + other.sumOfK,
                 extraBytes + other.extraBytes,
-                trails + other.trails);
+                trails + other.trails,
+                excluded + other.excluded);
     }
 }

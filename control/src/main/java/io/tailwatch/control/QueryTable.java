@@ -55,6 +55,7 @@ final class QueryTable {
     private int ids;
     private int withAnEnd;
     private QueryLoad load = QueryLoad.NONE;
+    private RiderLoads riderLoads = RiderLoads.EMPTY;
     private long fixedThrough;
     /** The last tick of the queries that are partly forgotten. */
     private long forgetting;
@@ -91,6 +92,7 @@ final class QueryTable {
         ids = original.ids;
         withAnEnd = original.withAnEnd;
         load = original.load;
+        riderLoads = original.riderLoads;
         fixedThrough = original.fixedThrough;
         forgetting = original.forgetting;
         forgottenThrough = original.forgottenThrough;
@@ -120,6 +122,10 @@ final class QueryTable {
 
     QueryLoad load() {
         return load;
+    }
+
+    RiderLoads riderLoads() {
+        return riderLoads;
     }
 
     @Nullable
@@ -288,7 +294,7 @@ final class QueryTable {
         byEnd.read()
                 .forEachIn(
                         query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
-                        query -> next.load = next.load.plus(query.ending()));
+                        query -> next.charge(query.rider(), query.ending()));
         return next;
     }
 
@@ -416,8 +422,13 @@ final class QueryTable {
     }
 
     private void count(StoredQuery query, int sign) {
-        load = load.plus(query.load(fixedThrough, sign));
+        charge(query.rider(), query.load(fixedThrough, sign));
         withAnEnd += query.hasAnEnd() ? sign : 0;
+    }
+
+    private void charge(long rider, QueryLoad change) {
+        load = load.plus(change);
+        riderLoads = riderLoads.plus(rider, change);
     }
 
     /** This must come last, since it runs to the end of the bytes. */

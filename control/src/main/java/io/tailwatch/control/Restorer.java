@@ -225,7 +225,7 @@ public final class Restorer {
             }
             reader.finish();
             QueryLimit room = limit.get();
-            if (room.bytesOf(load) > room.maxBytes()) {
+            if (!room.holdsCopy(load, 0)) {
                 throw new BadInputException(("its %d queries need %d MB on each server, and the smallest heap has room"
                                 + " for %d: raise -Xmx in TAILWATCH_JAVA_OPTS and start the servers again, or restore"
                                 + " to more servers")

@@ -75,12 +75,14 @@ record StoredQuery(
                 standing,
                 (long) standing * QueryLoad.chargedK(k, measure),
                 sign * QueryLoad.extraBytesOf(feed, exclude.length, names),
-                measure == Measure.TRAIL ? standing : 0);
+                measure == Measure.TRAIL ? standing : 0,
+                (long) standing * exclude.length);
     }
 
     /** What a table loses when it stops standing. */
     QueryLoad ending() {
-        return new QueryLoad(0, -1, -QueryLoad.chargedK(k, measure), 0, measure == Measure.TRAIL ? -1 : 0);
+        return new QueryLoad(
+                0, -1, -QueryLoad.chargedK(k, measure), 0, measure == Measure.TRAIL ? -1 : 0, -exclude.length);
     }
 
     StoredQuery deletedAfter(long tick) {

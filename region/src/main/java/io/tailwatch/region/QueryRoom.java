@@ -1,5 +1,7 @@
 package io.tailwatch.region;
 
+import io.tailwatch.control.QueryCost;
+import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
@@ -31,6 +33,8 @@ public record QueryRoom(long bytes, long mostOwnBytes) {
     /** A match that waits for other regions' matches. */
     private static final int PENDING_BYTES_PER_K = 20;
 
+    private static final int BYTES_PER_K = STORED_BYTES_PER_K + PENDING_BYTES_PER_K;
+
     /** A probe carries its rider's packed path, at up to this much a leap. */
     public static final int PROBE_BYTES_PER_TICK = 7;
 
@@ -47,14 +51,23 @@ public record QueryRoom(long bytes, long mostOwnBytes) {
         return QUERY_BYTES
                 + PredictingEngine.EMPTY_WATCH_BYTES
                 + (long) PROBE_BYTES_PER_TICK * window
-                + (long) (STORED_BYTES_PER_K + PENDING_BYTES_PER_K) * k;
+                + (long) BYTES_PER_K * k;
     }
 
-    static long ownBytes(int window, Query query) {
-        long trail = query.measure() == Measure.TRAIL ? (2L * Long.BYTES + PROBE_BYTES_PER_TICK) * window : 0;
+    public static long ownBytes(int window, Query query) {
         return ownBytes(window, query.k())
-                + trail
+                + (query.measure() == Measure.TRAIL ? trailBytes(window) : 0)
                 + (long) EXCLUDED_BYTES * query.exclude().size();
+    }
+
+    /** At least that, for admission. The larger k that a trail query is charged pays for some of its trail. */
+    public static QueryCost ownCost(int window) {
+        long paid = (long) BYTES_PER_K * (QueryLoad.chargedK(1, Measure.TRAIL) - 1);
+        return new QueryCost(ownBytes(window, 0), BYTES_PER_K, Math.max(0, trailBytes(window) - paid), EXCLUDED_BYTES);
+    }
+
+    private static long trailBytes(int window) {
+        return (2L * Long.BYTES + PROBE_BYTES_PER_TICK) * window;
     }
 
     /** How many other regions' queries may keep a watch here. */

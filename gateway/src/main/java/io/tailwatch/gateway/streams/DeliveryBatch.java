@@ -125,7 +125,8 @@ final class DeliveryBatch implements EventMaker.Batch {
                         .mapToLong(Order.Line::weight)
                         .sum();
         EncodingRoom.Grant grant = outbox.room.emptyGrant();
-        LongPredicate mayHold = answers -> bytes + answers <= outbox.room.mostBytes() / 2 && grant.growTo(bytes + answers);
+        LongPredicate mayHold =
+                answers -> bytes + answers <= outbox.room.mostBytes() / 2 && grant.growTo(bytes + answers);
         if (!mayHold.test(0)) {
             return;
         }

@@ -100,8 +100,7 @@ final class EncodingRoom {
     private synchronized boolean resize(Grant grant, long wanted) {
         count(grant.bytes, -1);
         long spare = mostBytes / SPARE_DIVISOR;
-        boolean fits =
-                taken + wanted <= mostBytes || (wanted <= smallBytes() ? takenBySmall + wanted : taken) <= spare;
+        boolean fits = taken + wanted <= mostBytes || (wanted <= smallBytes() ? takenBySmall + wanted : taken) <= spare;
         grant.bytes = fits ? wanted : grant.bytes;
         count(grant.bytes, 1);
         return fits;

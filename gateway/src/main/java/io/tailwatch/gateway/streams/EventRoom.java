@@ -39,8 +39,7 @@ final class EventRoom {
         this.outbox = outbox;
         loop = parts.loop();
         book = parts.book();
-        mostEventBytes =
-                Math.min(parts.platform().heapBytes() / HEAP_DIVISOR, MOST_EVENT_BYTES);
+        mostEventBytes = Math.min(parts.platform().heapBytes() / HEAP_DIVISOR, MOST_EVENT_BYTES);
     }
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */

@@ -217,7 +217,8 @@ final class NameLookups {
                                     untilMillis,
                                     replies -> workers.execute(() -> {
                                         takeIn(round, replies);
-                                        askInRounds(parts.liveness().nowMillis() < untilMillis ? rest : List.of(), task);
+                                        askInRounds(
+                                                parts.liveness().nowMillis() < untilMillis ? rest : List.of(), task);
                                     }))
                             .begin());
         }
@@ -225,7 +226,8 @@ final class NameLookups {
         private void takeIn(List<Question> questions, List<CompletableFuture<HeldNames>> replies) {
             for (int i = 0; i < questions.size(); i++) {
                 if (replies.get(i).state() == Future.State.SUCCESS) {
-                    byte[][] entries = entriesOf(questions.get(i), replies.get(i).resultNow());
+                    byte[][] entries =
+                            entriesOf(questions.get(i), replies.get(i).resultNow());
                     cache.put(entries);
                     for (byte[] entry : entries) {
                         answerBytes += ANSWER_BYTES + entry.length;

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +81,12 @@ final class SteppedGateway {
     long renewedAt;
     int nameQuestions;
 
+    /** The most names that have been asked for and not yet answered. */
+    int mostNamesAwaited;
+
+    private int namesAwaited;
+    private final long heapBytes;
+
     final FakeCluster cluster;
     final Streams streams;
     int requests;
@@ -120,6 +127,7 @@ final class SteppedGateway {
                         yield (Long) real + pausedNanos;
                     }
                     case "threadCpuNanos" -> cpuNanos;
+                    case "heapBytes" -> heapBytes();
                     default -> real;
                 };
             });
@@ -134,6 +142,11 @@ final class SteppedGateway {
     }
 
     SteppedGateway(Schedule schedule, IntFunction<ResultSpace> spaces) {
+        this(schedule, spaces, 4L << 30);
+    }
+
+    SteppedGateway(Schedule schedule, IntFunction<ResultSpace> spaces, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.spaces = spaces;
         cluster =
                 new FakeCluster(
@@ -149,12 +162,15 @@ final class SteppedGateway {
                     @Override
                     public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
                         nameQuestions++;
+                        namesAwaited += vehicles.length;
+                        mostNamesAwaited = Math.max(mostNamesAwaited, namesAwaited);
                         var reply = new CompletableFuture<HeldNames>();
                         long delay = nameDelays.getOrDefault(shard, 1L);
                         network.after(
                                 Duration.ofMillis(delay),
                                 () -> reply.complete(
                                         super.names(shard, tick, vehicles).join()));
+                        var _ = reply.whenComplete((_, _) -> namesAwaited -= vehicles.length);
                         return reply;
                     }
 
@@ -200,6 +216,10 @@ final class SteppedGateway {
         streams = new Streams(
                 platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
+    }
+
+    private long heapBytes() {
+        return heapBytes;
     }
 
     Liveness livenessOf(int server) {
@@ -335,6 +355,10 @@ final class SteppedGateway {
         private @Nullable FeedPieces pieces;
         boolean reads = true;
         long delayMillis;
+
+        /** If it is set, a large write goes as a socket's does, and takes so long up to its last slice. */
+        long writeMillis;
+
         int writes;
         boolean ended;
         boolean aborted;
@@ -348,21 +372,50 @@ final class SteppedGateway {
         public void write(Write write) {
             writes++;
             network.after(Duration.ofMillis(delayMillis), () -> {
-                ByteBuffer frames = ByteBuffer.wrap(write.begin()).order(ByteOrder.LITTLE_ENDIAN);
-                while (reads && frames.hasRemaining()) {
-                    byte[] payload = new byte[frames.getInt()];
-                    frames.get(payload);
-                    frameBytes.add(payload.length);
-                    FeedEvent event = pieces == null ? FeedCodec.decode(payload) : pieces.take(payload);
-                    if (event != null) {
-                        events.add(event);
-                        receivedMillis.add(now());
-                    }
-                }
-                if (reads) {
-                    write.finished();
+                byte[] bytes = Objects.requireNonNull(write.begin());
+                if (writeMillis > 0 && bytes.length > SLICE_BYTES) {
+                    network.after(Duration.ofMillis(writeMillis), () -> {
+                        write.progressed(Duration.ofMillis(writeMillis).toNanos());
+                        takeLastSlice(bytes, write);
+                    });
+                } else {
+                    take(ByteBuffer.wrap(bytes), write);
                 }
             });
+        }
+
+        private void takeLastSlice(byte[] bytes, Write write) {
+            long wait = write.millisUntilLastSlice();
+            if (wait > 0) {
+                network.after(Duration.ofMillis(wait), () -> takeLastSlice(bytes, write));
+                return;
+            }
+            ByteBuffer last = write.lastSlice();
+            if (last != null) {
+                take(
+                        ByteBuffer.allocate(bytes.length)
+                                .put(bytes, 0, bytes.length - SLICE_BYTES)
+                                .put(last)
+                                .flip(),
+                        write);
+            }
+        }
+
+        private void take(ByteBuffer frames, Write write) {
+            frames.order(ByteOrder.LITTLE_ENDIAN);
+            while (reads && frames.hasRemaining()) {
+                byte[] payload = new byte[frames.getInt()];
+                frames.get(payload);
+                frameBytes.add(payload.length);
+                FeedEvent event = pieces == null ? FeedCodec.decode(payload) : pieces.take(payload);
+                if (event != null) {
+                    events.add(event);
+                    receivedMillis.add(now());
+                }
+            }
+            if (reads) {
+                write.finished();
+            }
         }
 
         @Override

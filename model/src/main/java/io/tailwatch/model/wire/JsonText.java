@@ -27,11 +27,18 @@ final class JsonText {
                 bytes += Long.BYTES;
                 at += Long.BYTES;
             } else {
-                byte next = text[at++];
-                bytes += next < 0 ? MOST_GROWTH / 2 : next < ' ' ? MOST_GROWTH : next == '"' || next == '\\' ? 2 : 1;
+                bytes += escapedBytes(text[at++] & 0xFF);
             }
         }
         return bytes;
+    }
+
+    /** A character's escapes all count for its first byte. */
+    private static int escapedBytes(int next) {
+        if (next >= 0x80) {
+            return next >= 0xF0 ? 2 * MOST_GROWTH : next >= 0xC0 ? MOST_GROWTH : 0;
+        }
+        return next < ' ' ? MOST_GROWTH : next == '"' || next == '\\' ? 2 : 1;
     }
 
     /** Says where it ends in {@code json}, which must have room. */

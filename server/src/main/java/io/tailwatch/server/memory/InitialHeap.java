@@ -1,6 +1,7 @@
 package io.tailwatch.server.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.tailwatch.control.QueryLoad;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.transport.ClusterConfig;
 import java.lang.management.ManagementFactory;
@@ -25,7 +26,7 @@ public final class InitialHeap {
     public static long fit(ClusterConfig config, RoadGraph graph) {
         Footprint footprint = Footprint.of(config.members(), config, graph.edgeCount());
         long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
-                + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
+                + footprint.queryCost().of(new QueryLoad(1, 1, MemoryAccount.USUAL_K))
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
         long live = load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES);

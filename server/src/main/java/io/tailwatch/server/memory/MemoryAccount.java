@@ -31,6 +31,7 @@ public final class MemoryAccount {
             QueryRoom queryRoom,
             double roomShare,
             QueryLimit queries,
+            QueryLimit copiedQueries,
             Headroom headroom,
             boolean refusing) {}
 
@@ -41,7 +42,15 @@ public final class MemoryAccount {
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
-    private static final int GROWTH_DIVISOR = 20;
+
+    /** A resharding begins, and names its cut, only if the load could grow by this part. From the cut on it cannot give its room back. */
+    private static final int WIDE_MARGIN_DIVISOR = 3;
+
+    /** With less to spare it gives way. */
+    private static final int NARROW_MARGIN_DIVISOR = 8;
+
+    /** Two clusters never measure quite the same load. */
+    private static final double COPY_SLACK = 33.0 / 32;
 
     static final int USUAL_K = 10;
 
@@ -119,13 +128,22 @@ public final class MemoryAccount {
         layouts = shards;
     }
 
-    /** Whether the load could still grow a little while the log was held in so many more shards as well. */
+    /** Whether the load could still grow well while the log was held in so many more shards as well. */
     public boolean hasRoomForLayout(int shards) {
-        Headroom then = limitsWith
-                .apply(replicas(), List.of(layouts.getFirst(), shards))
-                .headroom();
-        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
-                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
+        return hasMargin(
+                limitsWith
+                        .apply(replicas(), List.of(layouts.getFirst(), shards))
+                        .headroom(),
+                WIDE_MARGIN_DIVISOR);
+    }
+
+    /** Whether the load could soon need the room that a second layout takes. */
+    public boolean isShortOfRoom() {
+        return !hasMargin(limits.headroom(), NARROW_MARGIN_DIVISOR);
+    }
+
+    private static boolean hasMargin(Headroom room, int divisor) {
+        return room.roomForVehicles() > room.vehicles() / divisor && room.roomForQueries() > room.queries() / divisor;
     }
 
     private int replicas() {
@@ -210,8 +228,14 @@ public final class MemoryAccount {
         long unusedBytes = departed * footprint.regionBytesPerVehicle();
         double forQueries = pool
                 - Math.max(KEPT_FOR_VEHICLES * pool, (double) (withNames * footprint.bytesPerVehicle() - unusedBytes));
-        QueryLimit queryLimit =
-                new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
+        QueryLimit queryLimit = new QueryLimit(
+                (long) Math.max(0, forQueries), footprint.queryCost(), QueryGrant.limitOfRider(footprint, heap));
+        // The owner may have admitted its queries before their riders and names, which are then charged besides.
+        long others = Math.max(0, withNames - queries.standing());
+        double forCopies = COPY_SLACK
+                * Math.min(
+                        (1 - KEPT_FOR_VEHICLES) * pool(heap, footprint),
+                        pool(heap, footprint) - (double) (others * footprint.bytesPerVehicle() - unusedBytes));
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.min(
                 fitting(
@@ -242,6 +266,7 @@ public final class MemoryAccount {
                 grant.room(),
                 footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
+                new QueryLimit((long) Math.max(0, forCopies), footprint.queryCost(), null),
                 new Headroom(
                         vehicles,
                         // For vehicles with names like those that it has.
@@ -294,11 +319,19 @@ public final class MemoryAccount {
         return limits.queries();
     }
 
+    /** For the queries that another cluster has admitted. */
+    public QueryLimit copiedQueryLimit() {
+        return limits.copiedQueries();
+    }
+
     /** The same on every server. A flood's ids hold their room for minutes after it, but the reserve then admits all who come. */
     public List<String> problems() {
+        String remedy = layouts.size() > 1
+                ? "a resharding holds the log twice for some minutes; wait, or add servers"
+                : "add servers, or stop the source of new ids";
         return limits.refusing()
-                ? List.of(
-                        "memory is full, so new vehicles get in only slowly, and those refused cannot be matched: add servers, or stop the source of new ids")
+                ? List.of("memory is full, so new vehicles get in only slowly, and those refused cannot be matched: "
+                        + remedy)
                 : List.of();
     }
 

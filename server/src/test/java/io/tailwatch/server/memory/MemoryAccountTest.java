@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailwatch.control.QueriesTooLargeError;
+import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.log.replica.ReplicaRoom;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
@@ -33,6 +36,8 @@ import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 class MemoryAccountTest {
     private static final int SHARDS = 12;
@@ -141,7 +146,7 @@ class MemoryAccountTest {
     @Test
     void thePeakFitsFiveMachinesWithNames() {
         long held = 1_150_000;
-        QueryLoad rides = new QueryLoad(held, 1_000_000, 10_000_000, 360 * held + 90 * 3_600_000L, 0);
+        QueryLoad rides = new QueryLoad(held, 1_000_000, 10_000_000, 360 * held + 90 * 3_600_000L, 0, 0);
         MemoryAccount account = ofMachines(5);
         account.update(3_900_000 / 5, 3_300_000 / 5, 3_900_000 / 5 * 18 / 100, rides, Set.of());
 
@@ -266,7 +271,11 @@ class MemoryAccountTest {
     void noHeapAdmitsQueriesThatWouldStopItsServer() {
         for (long heap = 32 << 20; heap < 1L << 40; heap += heap / 10) {
             var account = new MemoryAccount(network.ends.getFirst(), foundedByThree, 0, heap);
-            assertThat(account.queryLimit().maxBytes()).isLessThan(QueriesTooLargeError.mostTableBytesIn(heap));
+            long most = QueriesTooLargeError.mostTableBytesIn(heap);
+            assertThat(List.of(
+                            account.queryLimit().maxBytes(),
+                            account.copiedQueryLimit().maxBytes()))
+                    .allMatch(bytes -> bytes < most);
         }
     }
 
@@ -292,6 +301,70 @@ class MemoryAccountTest {
                 .isBetween(
                         account.queryLimit().bytesOf(full) / 2,
                         account.queryLimit().bytesOf(full));
+    }
+
+    @CartesianTest
+    void aRegionHasRoomForItsShareOfAFullClustersQueriesAndACrowdedRiderBesides(
+            @Values(ints = {1, 3, 5, 40}) int servers,
+            @Values(ints = {10, 60, 600, 3600}) int window,
+            @Values(ints = {1, 100}) int k,
+            @CartesianTest.Enum Measure measure,
+            @Values(ints = {0, 16}) int excluded) {
+        var many = new SteppedNetwork(time, servers);
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "c", many.members, SHARDS, window, Schedule.WALL, "cost");
+        var account = new MemoryAccount(many.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE);
+        List<Long> exclude = LongStream.range(2, 2 + excluded).boxed().toList();
+        Query query = new Query(1, 1, k, "feed", exclude, Query.AT_ONCE, Query.FOREVER, measure);
+        QueryLimit limit = account.queryLimit();
+        QueryLoad one = QueryLoad.of(query);
+        long count = limit.maxBytes() / limit.bytesOf(one);
+        var full = new QueryLoad(
+                count, count, count * one.sumOfK(), count * one.extraBytes(), count * one.trails(), count * excluded);
+        account.update(0, 0, 0, full, Set.of());
+        long vehicles = (long) ((1 + VehicleRoom.RESERVE) * (double) account.shardVehicles());
+        account.update(vehicles, vehicles, 0, full, Set.of());
+
+        QueryLimit.OfRider ofRider = limit.ofRider();
+        long crowd = ofRider == null
+                ? 0
+                : Math.min(count, ofRider.maxBytes() / ofRider.cost().of(one));
+        long inRegion = crowd + (count - crowd) / Math.max(1, servers - 1);
+        assertThat(ofRider == null).isEqualTo(servers == 1);
+        assertThat(account.queryRoom().mostOwnBytes())
+                .isGreaterThanOrEqualTo(inRegion * QueryRoom.ownBytes(window, query) - 1);
+    }
+
+    @Test
+    void queriesWhoseRidersCameAfterAFullLogCanBeCopiedToTheSameHeap() {
+        long most = account(0, SMALL_MACHINE, 0, QueryLoad.NONE).queryLimit().roomFor(1, QueryLoad.NONE);
+        QueryLoad full = new QueryLoad(most, most, most);
+        long vehicles = SHARDS * account(0, SMALL_MACHINE, 0, full).shardVehicles() + most;
+        MemoryAccount standby = account(0, SMALL_MACHINE, vehicles, full);
+
+        assertThat(standby.queryLimit().bytesOf(full))
+                .isBetween(
+                        standby.queryLimit().maxBytes(),
+                        standby.copiedQueryLimit().maxBytes());
+    }
+
+    @Test
+    void aSecondLayoutNeedsAWideMarginAndGivesWayBeforeAnyVehicleIsRefused() {
+        MemoryAccount account = account(0, SMALL_MACHINE, 0, QueryLoad.NONE);
+        account.holdLayouts(List.of(SHARDS, 2 * SHARDS));
+        account.update(0, 0, 0, QueryLoad.NONE, Set.of());
+        long most = account.shardVehicles();
+
+        account.update(most / 2, most / 2, 0, QueryLoad.NONE, Set.of());
+        assertThat(account.hasRoomForLayout(2 * SHARDS)).isTrue();
+        account.update(most * 8 / 10, most * 8 / 10, 0, QueryLoad.NONE, Set.of());
+        assertThat(account.hasRoomForLayout(2 * SHARDS)).isFalse();
+        assertThat(account.isShortOfRoom()).isFalse();
+        account.update(most * 9 / 10, most * 9 / 10, 0, QueryLoad.NONE, Set.of());
+        assertThat(account.isShortOfRoom()).isTrue();
+
+        account.refusedAVehicle();
+        account.update(most, most, 0, QueryLoad.NONE, Set.of());
+        assertThat(account.problems()).singleElement().asString().contains("resharding");
     }
 
     @Test
