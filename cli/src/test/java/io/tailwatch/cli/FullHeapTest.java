@@ -65,7 +65,8 @@ class FullHeapTest {
                 return Change.start(query.named(new QueryNames(null, rider, List.of())), AS_OF);
             });
             assertThat(cluster.fill(id -> Change.end(name(id), "ended", AS_OF))).isPositive();
-            int fleet = RIDERS + cluster.client.status().at("/headroom/room_for_vehicles").asInt() * 3 / 4;
+            int fleet = RIDERS
+                    + cluster.client.status().at("/headroom/room_for_vehicles").asInt() * 3 / 4;
             cluster.send(0, fleet);
             cluster.client.closeTick(0);
             assertThat(cluster.exactResults(0, queries)).isEqualTo(queries);
@@ -79,7 +80,10 @@ class FullHeapTest {
         }
 
         try (var restored = new Cluster("new", "--restore", "backup")) {
-            assertThat(restored.client.request("GET", "/v1/queries/" + (queries - 1), null).path("k").asInt())
+            assertThat(restored.client
+                            .request("GET", "/v1/queries/" + (queries - 1), null)
+                            .path("k")
+                            .asInt())
                     .isEqualTo(k);
         }
     }
@@ -124,7 +128,8 @@ class FullHeapTest {
             }
             assertThat(listing).as(Files.readString(log)).exists();
             JsonNode listed = Json.MAPPER.readTree(listing.toFile()).path("servers");
-            listed.forEach(server -> servers.add(ProcessHandle.of(server.path("pid").asLong()).orElseThrow()));
+            listed.forEach(server ->
+                    servers.add(ProcessHandle.of(server.path("pid").asLong()).orElseThrow()));
             first = URI.create(listed.path(0).path("url").asText());
             client = new TailwatchClient(Credentials.clientOptions(new ClusterFolder(folder.resolve(data))));
         }
@@ -132,17 +137,21 @@ class FullHeapTest {
         void send(long tick, int vehicles) {
             var batch = new PositionBatch.Builder(tick);
             IntStream.range(0, vehicles).forEach(i -> batch.add(name(i), i % 300, 0));
-            assertThat(client.send(batch.build()).join().count(Outcome.ACCEPTED)).isEqualTo(vehicles);
+            assertThat(client.send(batch.build()).join().count(Outcome.ACCEPTED))
+                    .isEqualTo(vehicles);
         }
 
         /** Until one is refused for want of memory. Says how many came before it. */
         int fill(IntFunction<Change> change) throws InterruptedException {
             for (int from = 0; ; from += FEED_QUERIES * 5) {
-                List<ChangeOutcome> outcomes = client
-                        .applyChanges(IntStream.range(from, from + FEED_QUERIES * 5).mapToObj(change).toList())
-                        .stream()
-                        .map(ChangeReceipt::outcome)
-                        .toList();
+                List<ChangeOutcome> outcomes =
+                        client
+                                .applyChanges(IntStream.range(from, from + FEED_QUERIES * 5)
+                                        .mapToObj(change)
+                                        .toList())
+                                .stream()
+                                .map(ChangeReceipt::outcome)
+                                .toList();
                 assertThat(outcomes).isSubsetOf(ChangeOutcome.APPLIED, ChangeOutcome.FULL);
                 if (outcomes.contains(ChangeOutcome.FULL)) {
                     return from + outcomes.indexOf(ChangeOutcome.FULL);
@@ -172,9 +181,12 @@ class FullHeapTest {
         /** A server may end a stream, or refuse it for now, so this resumes as a subscriber does. */
         private JsonNode eventOf(String feed, long tick) throws InterruptedException {
             while (true) {
-                assertThat(servers.getFirst().isAlive()).as("the server is alive").isTrue();
+                assertThat(servers.getFirst().isAlive())
+                        .as("the server is alive")
+                        .isTrue();
                 String path = "/v1/feeds/%s/results?from=%d".formatted(feed, tick);
-                try (var lines = new BufferedReader(new InputStreamReader(client.open(first, path, "text/event-stream"), UTF_8))) {
+                try (var lines = new BufferedReader(
+                        new InputStreamReader(client.open(first, path, "text/event-stream"), UTF_8))) {
                     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                         if (line.startsWith("data: ")) {
                             return Json.MAPPER.readTree(line.substring("data: ".length()));

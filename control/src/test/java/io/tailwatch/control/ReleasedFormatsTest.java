@@ -35,7 +35,8 @@ class ReleasedFormatsTest {
         return new String(Json.write(value), UTF_8)
                 .replace(",\"measure\":\"SAME_TICK\"", "")
                 .replace(",\"names\":" + new String(Json.write(QueryNames.NONE), UTF_8), "")
-                .replace(",\"trails\":0", "");
+                .replace(",\"trails\":0", "")
+                .replaceFirst(",\"excluded\":\\d+", "");
     }
 
     /** Written by c7d8627. */

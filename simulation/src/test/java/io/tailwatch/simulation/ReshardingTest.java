@@ -2,10 +2,13 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.control.QueryLoad;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.log.Layout;
 import io.tailwatch.log.lease.Layouts;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.server.Core;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
@@ -154,6 +157,27 @@ class ReshardingTest {
             });
             assertThat(new Reshardings(crew, injector).reshard(3, 0).copy()).isEqualTo(Layout.Copy.GIVEN_UP);
             crew.world.run(30_000);
+        }));
+    }
+
+    @Test
+    void aCopyGivesItsRoomBackWhenTheLoadComesNearIt() {
+        Simulation.pass(new Scenario(1, 3, 2, 24, false, 10, (crew, injector) -> {
+            crew.cluster.server(2).host.heapBytes = 128 << 20;
+            injector.inject(Fault.CRASH, crew.cluster.server(2), 1000);
+            crew.world.run(20_000);
+            Core core = crew.cluster.server(0).running().core();
+            crew.world.after(10_000, () -> {
+                long count = core.memory().queryLimit().roomFor(Query.MAX_K, QueryLoad.NONE) * 85 / 100;
+                // They never start, so only the account sees them.
+                List<Query> queries = LongStream.range(1L << 40, (1L << 40) + count)
+                        .mapToObj(id -> new Query(id, id, Query.MAX_K, "later", List.of(), 1L << 40, Query.FOREVER))
+                        .toList();
+                var _ = core.queries()
+                        .version()
+                        .thenCompose(version -> core.queries().add(queries, version));
+            });
+            assertThat(new Reshardings(crew, injector).reshard(3, 0)).isEqualTo(Layout.founding(2));
         }));
     }
 

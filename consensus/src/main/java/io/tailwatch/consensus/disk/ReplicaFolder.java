@@ -134,9 +134,21 @@ public final class ReplicaFolder {
         DurableFiles.replace(checkpoint, DurableFiles.seal(snapshot.encode()));
     }
 
+    /** It is held twice as it is read. No heap admits enough for one that takes over a quarter of it, but a larger heap may have. */
+    private Snapshot readCheckpoint() throws IOException {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (Files.size(checkpoint) > heapBytes / 4) {
+            // Of this class, so that the files are not blamed.
+            throw new IOException(new OutOfMemoryError(
+                    "its checkpoint of %d MB needs more memory than a heap of %d MB has: raise -Xmx in TAILWATCH_JAVA_OPTS"
+                            .formatted(Files.size(checkpoint) >> 20, heapBytes >> 20)));
+        }
+        return Snapshot.decode(DurableFiles.read(checkpoint));
+    }
+
     /** Reads the checkpoint, and readies the rest for Ratis. */
     public Snapshot load() throws IOException {
-        Snapshot snapshot = Snapshot.decode(DurableFiles.read(checkpoint));
+        Snapshot snapshot = readCheckpoint();
         deleteSegmentsBeforeGap(snapshot.at().getIndex());
         // Ratis's copy of the voters has no checksum. Ours has, and the log holds every later change.
         Files.write(log.resolve("raft-meta.conf"), snapshot.voters().toByteArray());

@@ -209,6 +209,9 @@ public final class Resharder {
         if (!haveDisks(serversUp())) {
             return Optional.of("a server has too little free disk for the new ones");
         }
+        if (!parts.hasRoom.test(layout.count())) {
+            return Optional.of("new vehicles or queries may need the heap that the new ones take");
+        }
         boolean isStuck = survey != null
                 && survey.firstShard == layout.firstShard()
                 && parts.nanos.getAsLong() - survey.sinceNanos > STUCK.toNanos()

@@ -43,11 +43,8 @@ public final class MemoryAccount {
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
 
-    /** A resharding begins, and names its cut, only if the load could grow by this part. From the cut on it cannot give its room back. */
-    private static final int WIDE_MARGIN_DIVISOR = 3;
-
-    /** With less to spare it gives way. */
-    private static final int NARROW_MARGIN_DIVISOR = 8;
+    /** A resharding goes on to its cut only while the load could grow by this part. After that it cannot give its room back. */
+    private static final int GROWTH_DIVISOR = 3;
 
     /** Two clusters never measure quite the same load. */
     private static final double COPY_SLACK = 33.0 / 32;
@@ -130,20 +127,11 @@ public final class MemoryAccount {
 
     /** Whether the load could still grow well while the log was held in so many more shards as well. */
     public boolean hasRoomForLayout(int shards) {
-        return hasMargin(
-                limitsWith
-                        .apply(replicas(), List.of(layouts.getFirst(), shards))
-                        .headroom(),
-                WIDE_MARGIN_DIVISOR);
-    }
-
-    /** Whether the load could soon need the room that a second layout takes. */
-    public boolean isShortOfRoom() {
-        return !hasMargin(limits.headroom(), NARROW_MARGIN_DIVISOR);
-    }
-
-    private static boolean hasMargin(Headroom room, int divisor) {
-        return room.roomForVehicles() > room.vehicles() / divisor && room.roomForQueries() > room.queries() / divisor;
+        Headroom then = limitsWith
+                .apply(replicas(), List.of(layouts.getFirst(), shards))
+                .headroom();
+        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
+                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
     }
 
     private int replicas() {

@@ -348,7 +348,7 @@ class MemoryAccountTest {
     }
 
     @Test
-    void aSecondLayoutNeedsAWideMarginAndGivesWayBeforeAnyVehicleIsRefused() {
+    void aSecondLayoutNeedsAWideMarginAndIsNamedIfVehiclesAreRefused() {
         MemoryAccount account = account(0, SMALL_MACHINE, 0, QueryLoad.NONE);
         account.holdLayouts(List.of(SHARDS, 2 * SHARDS));
         account.update(0, 0, 0, QueryLoad.NONE, Set.of());
@@ -358,9 +358,6 @@ class MemoryAccountTest {
         assertThat(account.hasRoomForLayout(2 * SHARDS)).isTrue();
         account.update(most * 8 / 10, most * 8 / 10, 0, QueryLoad.NONE, Set.of());
         assertThat(account.hasRoomForLayout(2 * SHARDS)).isFalse();
-        assertThat(account.isShortOfRoom()).isFalse();
-        account.update(most * 9 / 10, most * 9 / 10, 0, QueryLoad.NONE, Set.of());
-        assertThat(account.isShortOfRoom()).isTrue();
 
         account.refusedAVehicle();
         account.update(most, most, 0, QueryLoad.NONE, Set.of());
