@@ -38,11 +38,8 @@ public final class QueryCopy {
     /** What the table will amount to, as far as the file has been read. */
     private QueryLoad load = QueryLoad.NONE;
 
-    /** For an id that a file of changes has had to leave out. Its later ids are still taken, since they may make room for the next copy. */
-    private @Nullable ChangeException refusal;
-
     private boolean begun;
-    private boolean isRead;
+    private boolean done;
 
     QueryCopy(QueryFileReader file, QueryLimit limit) {
         this.file = file;
@@ -75,23 +72,20 @@ public final class QueryCopy {
     private CompletableFuture<Void> runOn(Control control, Executor reading) {
         return CompletableFuture.supplyAsync(() -> next(control.view().state()), reading)
                 .thenCompose(control::submit)
-                .thenCompose(_ -> isDone() ? CompletableFuture.completedFuture(null) : runOn(control, reading));
+                .thenCompose(_ -> done ? CompletableFuture.completedFuture(null) : runOn(control, reading));
     }
 
     boolean isDone() {
-        return isRead && refusal == null;
+        return done;
     }
 
     /** @param here shows the command before this one */
     Command.CopyQueries next(ControlState here) {
-        if (isRead && refusal != null) {
-            throw refusal;
-        }
         var rows = new CopiedRows(new ArrayList<>(), new ArrayList<>());
         List<FeedRow> feeds = new ArrayList<>();
         try {
             if (begun) {
-                isRead = addIds(here, rows) && addFeeds(feeds) && addChanges(rows);
+                done = addIds(here, rows) && addFeeds(feeds) && addChanges(rows);
             } else {
                 // The first has no rows. After it no older copy can change the table that the file is compared with.
                 begun = true;
@@ -112,7 +106,7 @@ public final class QueryCopy {
                 rows.encode(),
                 header.forgotten(),
                 header.forgottenThrough(),
-                isDone(),
+                done,
                 header.hasRows() ? new Command.CopyQueries.Remembered(RowCodec.encode(ofIds), feeds) : null,
                 header.hasRows() || shown.equals(Restored.NEVER) ? header.restored() : shown);
     }
@@ -132,9 +126,9 @@ public final class QueryCopy {
             } else {
                 lastId = theirs.id();
                 OfId own = here.known(lastId);
-                if (admit(own, theirs, here.rows().bytes())
-                        && (!own.lives().equals(theirs.lives())
-                                || (header.hasRows() && !own.rows().equals(theirs.rows())))) {
+                admit(own, theirs, here.rows().bytes());
+                if (!own.lives().equals(theirs.lives())
+                        || (header.hasRows() && !own.rows().equals(theirs.rows()))) {
                     rows.ids().add(theirs);
                     room -= Math.max(theirs.lives().size(), theirs.rows().size());
                     for (Life life : theirs.lives()) {
@@ -155,31 +149,23 @@ public final class QueryCopy {
         return header.hasRows() ? here.idAfter(lastId) : here.queries().idAfter(lastId);
     }
 
-    private boolean admit(OfId own, OfId theirs, long bytesOfRows) {
-        QueryLoad before = load;
+    private void admit(OfId own, OfId theirs, long bytesOfRows) {
         if (header.since() != null) {
             listed.add(lastId);
             own.lives().forEach(life -> count(life, -1));
         }
+        long before = limit.bytesOf(load);
         theirs.lives().forEach(life -> count(life, 1));
-        boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > limit.bytesOf(before);
+        boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > before;
         boolean rowsGrow =
                 own.lives().isEmpty() && theirs.rows().size() > own.rows().size();
-        if (!(queriesGrow || rowsGrow) || limit.holdsCopy(load, bytesOfRows)) {
-            return true;
+        if ((queriesGrow || rowsGrow) && !limit.holdsCopy(load, bytesOfRows)) {
+            throw new ChangeException(
+                    ChangeException.Kind.TOO_MANY,
+                    ("the memory for queries and their results is full after %d of them: raise -Xmx in"
+                                    + " TAILWATCH_JAVA_OPTS, or use more servers")
+                            .formatted(load.held() - theirs.lives().size()));
         }
-        load = before;
-        refusal = refusal != null
-                ? refusal
-                : new ChangeException(
-                        ChangeException.Kind.TOO_MANY,
-                        ("the memory for queries and their results is full after %d of them: raise -Xmx in"
-                                        + " TAILWATCH_JAVA_OPTS, or use more servers")
-                                .formatted(load.held()));
-        if (header.since() == null) {
-            throw refusal;
-        }
-        return false;
     }
 
     private boolean addFeeds(List<FeedRow> feeds) throws IOException {

@@ -1,7 +1,6 @@
 package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Change;
 import io.tailwatch.model.ChangeOutcome;
@@ -10,7 +9,6 @@ import io.tailwatch.model.Schedule;
 import java.time.Instant;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,22 +51,5 @@ class FullOwnerTest {
         next.copy(owner);
 
         assertThat(next.state.queries().ids()).isEqualTo(rides);
-    }
-
-    @Test
-    void aStandbyFollowsWhenNewQueriesComeBeforeThoseWhoseRoomTheyTook() {
-        int rides = fill(NOW, i -> Change.start(Query.of(100_000 + i, i, 10), THEN));
-        AppliedLog standby = successor("http://test");
-        standby.copy(owner);
-        for (int i = 0; i < rides; i++) {
-            owner.change(NOW + 1, Change.end(100_000 + i, Query.DEFAULT_FEED, THEN.plusSeconds(1)));
-        }
-        owner.pass(NOW + 1, NOW + 5);
-        int later = fill(NOW + 5, i -> Change.start(Query.of(i, i, 10), THEN));
-
-        assertThatThrownBy(() -> standby.copy(owner)).hasMessageContaining("is full");
-        standby.copy(owner);
-
-        assertThat(standby.state.queries().ids()).isEqualTo(rides + later);
     }
 }

@@ -73,7 +73,8 @@ final class StandbyDriver {
 
     /** For any thread. */
     Optional<String> trouble() {
-        return Optional.ofNullable(trouble);
+        // A copy of the queries that lost the race with the takeover is no trouble.
+        return Optional.ofNullable(trouble).filter(_ -> parts.tenure().role() == Tenure.Role.FOLLOWING);
     }
 
     void note(Progress report, Tenure.Copy copy) {
