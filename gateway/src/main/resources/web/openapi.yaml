@@ -726,7 +726,7 @@ components:
       anyOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
     IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
     NumberOrName:
-      description: A number from 0 to 2^63-1, or its digits with no leading zero. Any other text is a name.
+      description: A number from 0 to 2^63-1, or its digits with no leading zero. Any other text is a name. A position or a new query may not have one such as null, with U+FFFD, or with a space or an invisible character at an end.
       anyOf: [$ref: '#/components/schemas/Whole', {type: string, minLength: 1, maxLength: 256}]
     AsOf:
       description: The caller's time for a change. It is ISO 8601 with a zone, or Unix time in s, ms, µs or ns, and at most an hour ahead.
@@ -746,7 +746,7 @@ components:
             out, and is then for the tick that is running. To repeat it, name the reply's tick: without one it is a new report.
           anyOf: [$ref: '#/components/schemas/Whole', {type: string}]
         max_age_ms:
-          description: The positions count for the tick though their own time is up to this long before its start. An older one is late.
+          description: The positions count for the tick though their own time is up to this long before its start, or after its end by as much, up to 10 s. An older one is late.
           type: integer
           minimum: 0
           maximum: 3600000
@@ -764,14 +764,14 @@ components:
             properties:
               vehicle: {$ref: '#/components/schemas/NumberOrName'}
               vehicle_text: {type: string, description: 'The same number as vehicle, or in its place.'}
-              vehicle_name: {type: string, description: 'The same id as vehicle, or in its place. Beside a number under 2^62 it is ignored.'}
+              vehicle_name: {type: string, description: 'The same id as vehicle, or in its place. Beside a name, or a number under 2^62, it is ignored.'}
               edge: {$ref: '#/components/schemas/Id'}
               offset_m: {type: number, description: From the edge's from end. Rounded half up to 0.1.}
               lat: {type: number, description: With lon. Snapped to the nearest road within 50 m.}
               lon: {type: number}
               bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred. Also named heading, course or cog."}
               speed: {type: number, description: "In any unit. Under 1, a bearing of 0 means none."}
-              accuracy: {type: number, description: 'In metres. If it is negative or over 500, the position is invalid.'}
+              accuracy: {type: number, description: 'In metres. If it is negative, over 500, or neither a length nor a word, the position is invalid.'}
               valid: {type: boolean, description: 'If it is false, the position is invalid.'}
     Receipt:
       type: object
