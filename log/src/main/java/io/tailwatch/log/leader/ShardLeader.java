@@ -332,6 +332,10 @@ public final class ShardLeader {
     }
 
     private CompletableFuture<Outcomes> admit(long sender, PackedPositions batch, PositionTable table) {
+        // The predecessor has acknowledged these, and no tick closes here until they are in.
+        if (sender == PositionLog.COPIER && parts.clock().lease().tenure().awaitsLastTicks()) {
+            return add(batch, table);
+        }
         return openTicks.admit(
                 batch, table, () -> admission.admit(sender, batch, false, table, admitted -> add(admitted, table)));
     }
