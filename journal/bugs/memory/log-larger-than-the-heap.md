@@ -18,7 +18,7 @@ keep a leader that can answer nothing. Serving from open ticks in scratch files 
 
 **Cost.** A shard that fits on no majority serves nothing until a heap is raised. Each try replays the log as far as it fits.
 
-**Not covered.** A checkpoint's own bytes are still loaded without asking for room. The queries were [mended later](queries-larger-than-the-heap.md).
+**Later.** A replica's checkpoint is weighed before it is read, and one of over a quarter of the heap closes the replica in the same way. `LargeCheckpointTest` shows that. The queries were [mended too](queries-larger-than-the-heap.md).
 
 **Test.** `SmallerHeapTest`, which also finds every position after the heap is raised again. `ShardMachineTest.aReplicaWithoutRoomServesAndForgetsNothingAndLeavesTheRoomToTheOthers`
 and `aCheckpointThatDoesNotFitIsNotServedInPart`. `MemoryAccountTest.aFleetThatWasAdmittedUnderALargerHeapTakesItsRoomFromTheRegion`.

@@ -48,7 +48,7 @@ public final class FeedPieces {
         return kindAt;
     }
 
-    /** @param kindAt as {@link #endApart} gave it */
+    /** Makes an event late, at the place that {@link #endApart} gave. */
     @SuppressWarnings("EnumOrdinal")
     public static void markLate(byte[] frames, int kindAt) {
         frames[kindAt] = (byte) Kind.LAST_AND_LATE.ordinal();
