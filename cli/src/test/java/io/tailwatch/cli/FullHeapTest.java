@@ -44,7 +44,8 @@ class FullHeapTest {
     private static final int SERVERS = 3;
     private static final int RIDERS = 1000;
     private static final int FEED_QUERIES = 100;
-    private static final Instant AS_OF = Instant.now();
+
+    private final Instant asOf = Instant.now();
 
     @TempDir
     Path folder;
@@ -62,9 +63,9 @@ class FullHeapTest {
                 String rider = name(id % RIDERS);
                 var query = new Query(
                         id, Names.number(rider), k, feedOf(id), exclude, Query.AT_ONCE, Query.FOREVER, measure);
-                return Change.start(query.named(new QueryNames(null, rider, List.of())), AS_OF);
+                return Change.start(query.named(new QueryNames(null, rider, List.of())), asOf);
             });
-            assertThat(cluster.fill(id -> Change.end(name(id), "ended", AS_OF))).isPositive();
+            assertThat(cluster.fill(id -> Change.end(name(id), "ended", asOf))).isPositive();
             int fleet = RIDERS
                     + cluster.client.status().at("/headroom/room_for_vehicles").asInt() * 3 / 4;
             cluster.send(0, fleet);
