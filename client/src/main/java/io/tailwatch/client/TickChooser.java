@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.fix.BatchTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Map;
 
 /**
  * Gives each fix that comes the earliest tick that is still open, is not before the fix's own, and lies between those of its vehicle's
- * older and newer fixes. So no vehicle goes back to an older place. Once a vehicle's fixes have overtaken each other, it also leaves
+ * older and newer fixes. So the cluster refuses none for its order. Once a vehicle's fixes have overtaken each other, it also leaves
  * ticks free for those that seem to be on their way, as a jitter buffer does. Not thread-safe. See journal/fixes-as-they-come.md.
  */
 public final class TickChooser {
@@ -37,6 +38,7 @@ public final class TickChooser {
 
     private Map<Long, Track> earlier = new HashMap<>();
     private long turnMillis;
+    private long tickMillis;
 
     public TickChooser(Duration maxAge) {
         CoordinateBatch.checkMaxAge(maxAge);
@@ -57,7 +59,36 @@ public final class TickChooser {
         return track.place(timeMillis, schedule, nowMillis);
     }
 
+    /** Frees the tick of a fix that the cluster has found invalid. */
+    void withdraw(long vehicle, long timeMillis) {
+        Track track = recent.getOrDefault(vehicle, earlier.get(vehicle));
+        if (track != null) {
+            track.placed.removeIf(fix -> fix.timeMillis == timeMillis);
+        }
+    }
+
+    /** Whether no tick that the cluster takes now can have a fix of this time. */
+    boolean isFromTheFuture(long timeMillis, Schedule schedule, long nowMillis) {
+        return firstTickFor(timeMillis, schedule, nowMillis) > schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
+    }
+
+    /** Its own, unless that is early and the running tick allows for a clock that is so far ahead. */
+    private long firstTickFor(long timeMillis, Schedule schedule, long nowMillis) {
+        long own = schedule.tickAt(timeMillis);
+        long running = schedule.tickAt(nowMillis);
+        boolean countsNow = own > running + Schedule.MAX_TICKS_AHEAD
+                && schedule.tickAt(timeMillis - new BatchTime(running, schedule, maxAgeMillis).mostAheadMillis())
+                        <= running;
+        return countsNow ? running : own;
+    }
+
     private void forgetOld(Schedule schedule, long nowMillis) {
+        // A cluster that was restored with another length of tick has other numbers.
+        if (schedule.tickMillis() != tickMillis) {
+            tickMillis = schedule.tickMillis();
+            earlier.clear();
+            recent.clear();
+        }
         long ofUse =
                 maxAgeMillis + schedule.closeDelayMillis() + (Schedule.MAX_TICKS_AHEAD + 2) * schedule.tickMillis();
         if (Math.abs(nowMillis - turnMillis) > ofUse) {
@@ -93,7 +124,7 @@ public final class TickChooser {
             if (at > 0 && placed.get(at - 1).timeMillis == timeMillis) {
                 return placed.get(at - 1).tick;
             }
-            long own = schedule.tickAt(timeMillis);
+            long own = firstTickFor(timeMillis, schedule, nowMillis);
             long running = schedule.tickAt(nowMillis);
             long tick = Math.max(Math.max(own, open), at == 0 ? 0 : placed.get(at - 1).tick + 1);
             boolean isOvertaken = at < placed.size();
@@ -104,7 +135,8 @@ public final class TickChooser {
             if (tick > (isOvertaken ? placed.get(at).tick - 1 : Math.max(awaitedUntil, running + 1))) {
                 return NONE;
             }
-            if (own > running + Schedule.MAX_TICKS_AHEAD || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
+            if (isFromTheFuture(timeMillis, schedule, nowMillis)
+                    || !schedule.allowsAge(tick, timeMillis, maxAgeMillis)) {
                 return tick;
             }
             if (!isOvertaken && at > 0) {

@@ -40,7 +40,7 @@ final class Admission {
             requireRoomOfRiders(table.riderLoads(), fresh, limit.ofRider());
         }
         if (draft.rows.areKept()) {
-            fresh.forEach(query -> requireRoomInId(table, query.id()));
+            fresh.forEach(query -> requireRoomInId(draft, query.id()));
         }
     }
 
@@ -58,12 +58,8 @@ final class Admission {
         }
     }
 
-    private static void requireRoomInId(QueryTable table, long id) {
-        long bytes = 0;
-        for (StoredQuery life : table.lives(id)) {
-            bytes += life.load(Query.FOREVER, 1).tableBytes();
-        }
-        if (bytes > MOST_BYTES_OF_AN_ID) {
+    private static void requireRoomInId(Draft draft, long id) {
+        if (draft.bytesOf(id) > MOST_BYTES_OF_AN_ID) {
             throw full("the id %d has had too many queries lately; use another".formatted(id));
         }
     }

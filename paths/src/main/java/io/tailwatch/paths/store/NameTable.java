@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -148,7 +149,7 @@ final class NameTable {
         spanNames.headMap(tick).clear();
     }
 
-    /** Stores a batch in an open tick that has room for it. A position that is refused gives no name. */
+    /** Stores a batch, from that index on, in an open tick that has room for it. A position that is refused gives no name. */
     void store(
             long tick,
             long sealed,
@@ -156,13 +157,14 @@ final class NameTable {
             VehicleSlots vehicles,
             int[] slots,
             long[] points,
+            int from,
             int count,
             LoggedNames names,
             byte[] outcomes) {
         reach(vehicles.limit());
         int[] ofSpan = spanNames.getOrDefault(TickSpans.startOf(tick), NO_SPAN_NAMES);
-        int usualFrom = usualFrom(slots, count, names.hasSpanName(), ofSpan);
-        for (int i = 0; i < usualFrom; i++) {
+        int usualFrom = usualFrom(slots, from, count, names.hasSpanName(), ofSpan);
+        for (int i = from; i < usualFrom; i++) {
             int slot = slots[i];
             outcomes[i] = names.refersToSpan(i) || names.written().has(i)
                     ? storeNamed(tick, sealed, into, vehicles, slot, points[i], names, i, ofSpan)
@@ -198,7 +200,7 @@ final class NameTable {
         boolean held = isHeld(slot);
         byte outcome;
         if ((held && !arena.areEqual(holders[slot], name))
-                || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], name))) {
+                || (!refusals.isEmpty() && wasRefused(vehicles.vehicles()[slot], arena.text(name)))) {
             refuse(vehicles.vehicles()[slot], arena.text(name), logIndex);
             outcome = PositionTable.NAME_TAKEN;
         } else {
@@ -214,6 +216,27 @@ final class NameTable {
             hold(slot, name, tick, sealed);
         }
         return outcome;
+    }
+
+    /** See {@link PositionTable#nameRepeats}. */
+    void nameRepeats(long tick, long sealed, VehicleSlots vehicles, int[] slots, VehicleNames names, byte[] outcomes) {
+        reach(vehicles.limit());
+        for (int i = 0; i < slots.length; i++) {
+            int slot = slots[i];
+            if (slot == VehicleSlots.ABSENT || !names.has(i)) {
+                continue;
+            }
+            long vehicle = vehicles.vehicles()[slot];
+            String name = Objects.requireNonNull(names.name(i));
+            if (isHeldByAnother(slot, names, i) || wasRefused(vehicle, name)) {
+                refuse(vehicle, name, logIndex);
+                outcomes[i] = PositionTable.NAME_TAKEN;
+            } else if (outcomes[i] == PositionTable.REPEATED && isHeld(slot)) {
+                renew(slot, tick);
+            } else if (outcomes[i] == PositionTable.REPEATED) {
+                hold(slot, arena.add(names, i), tick, sealed);
+            }
+        }
     }
 
     private void renew(long tick, int[] slots, int from, int to, byte[] outcomes) {
@@ -233,12 +256,12 @@ final class NameTable {
      * The index from which every position has its span name, and that holds its number. New vehicles come first in a
      * numbered batch, so that is nearly all. No branch waits for a slot's fields, so their cache misses overlap.
      */
-    private int usualFrom(int[] slots, int count, long[] hasSpanName, int[] ofSpan) {
+    private int usualFrom(int[] slots, int first, int count, long[] hasSpanName, int[] ofSpan) {
         if (hasSpanName.length == 0 || ofSpan.length == 0 || !refusals.isEmpty()) {
             return count;
         }
-        int from = 0;
-        for (int i = 0; i < count; i++) {
+        int from = first;
+        for (int i = first; i < count; i++) {
             int slot = slots[i];
             int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
             // Its sign is set unless the position is usual.
@@ -264,9 +287,9 @@ final class NameTable {
      * Whether this entry is being replayed, and it or a later one refused the name. Then another name held the number after
      * this entry, so whatever this one had saved until then has expired, and refusing it all changes nothing.
      */
-    private boolean wasRefused(long vehicle, int name) {
+    private boolean wasRefused(long vehicle, String name) {
         Map<String, Long> ofNumber = refusals.get(vehicle);
-        return ofNumber != null && ofNumber.getOrDefault(arena.text(name), -1L) >= logIndex;
+        return ofNumber != null && ofNumber.getOrDefault(name, -1L) >= logIndex;
     }
 
     void noteStray(long vehicle, long tick) {
