@@ -15,6 +15,8 @@ It stops at once, from the thread that found it, so Raft never takes the replica
 
 **Cost.** The limit leaves slack, so the 200 MB server above now stops, where it had saved positions without giving results.
 
-**Not covered.** The table's limit and the replicas' room do not know of each other, so a heap in which both are nearly full may still run out. That was not tried.
+**Later.** Above 1.5 GB the table's limit and the replicas' room added up to more than the heap. The replicas now get no more than the table leaves of three quarters, and the largest are closed first. `ReplicaRoomTest` shows that. No real server was tried, which takes a heap of over 10 GB.
+
+**Not covered.** The replicas learn of the table only once it is loaded, so a start that loads both at once may still run out. Its files are kept.
 
 **Test.** `SmallerHeapTest.aServerWhoseQueriesDoNotFitItsHeapStopsWithTheCauseAndKeepsThem`, and `MemoryAccountTest.noHeapAdmitsQueriesThatWouldStopItsServer`.

@@ -60,7 +60,7 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, 
     }
 
     /** What every server holds, whichever regions the riders are in. */
-    long tableBytes() {
+    public long tableBytes() {
         return held * QueryLimit.TABLE_BYTES + extraBytes;
     }
 

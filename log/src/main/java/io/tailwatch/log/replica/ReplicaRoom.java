@@ -32,6 +32,7 @@ public final class ReplicaRoom {
     private final IntPredicate isDispensable;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private final Map<Integer, Long> lackedAt = new ConcurrentSkipListMap<>();
+    private long queryBytes;
 
     public ReplicaRoom(long heapBytes, LongSupplier nanos, IntPredicate isDispensable) {
         this.isDispensable = group -> group == SPARE || isDispensable.test(group);
@@ -42,6 +43,18 @@ public final class ReplicaRoom {
     /** What the collector and the buffers leave. The server's region makes way for it. */
     public static long bytesIn(long heapBytes) {
         return Math.max(heapBytes / 4, heapBytes / 3 * 2 - BUFFER_BYTES);
+    }
+
+    /** The table of queries comes first, since a server can do nothing without it. Only both from a larger heap can leave too little. */
+    public synchronized void leaveForQueries(long tableBytes) {
+        queryBytes = tableBytes;
+        while (!holds(mostBytes()) && !holdsWithoutTheDispensable(mostBytes())) {
+            inUse().max(Comparator.comparingLong(share -> share.taken)).ifPresent(Share::refuse);
+        }
+    }
+
+    private long mostBytes() {
+        return Math.clamp(heapBytes / 4 * 3 - queryBytes, 0, bytesIn(heapBytes));
     }
 
     /** It takes the place of the group's earlier one, whose replica may have failed to open and never been closed. */
@@ -130,7 +143,7 @@ public final class ReplicaRoom {
         }
 
         private boolean findsRoom() {
-            long most = bytesIn(heapBytes);
+            long most = mostBytes();
             if (group == SPARE || hasLacked(group)) {
                 return holds(most - most / 8);
             }

@@ -125,6 +125,7 @@ public final class Filler {
     }
 
     private static List<PackedPositions> pack(long tick, TickPositions positions) {
-        return Splitter.batchesOf(new Save(tick, positions.vehicles(), positions.points(), positions.names(), positions.stamps()));
+        return Splitter.batchesOf(
+                new Save(tick, positions.vehicles(), positions.points(), positions.names(), positions.stamps()));
     }
 }

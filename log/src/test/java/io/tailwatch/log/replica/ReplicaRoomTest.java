@@ -24,6 +24,17 @@ class ReplicaRoomTest {
     }
 
     @Test
+    void replicasMakeWayForATableOfQueriesThatALargerHeapAdmitted() {
+        assertThat(successor.resize(900)).isTrue();
+        room.leaveForQueries(2000);
+        assertThat(successor.refusal()).isEmpty();
+
+        room.leaveForQueries(2200);
+        assertThat(successor.refusal()).isPresent();
+        assertThat(room.problems()).singleElement().asString().contains("-Xmx");
+    }
+
+    @Test
     void anOldGenerationNeverPushesOutANewOne() {
         assertThat(successor.resize(900)).isTrue();
         assertThat(old.resize(200)).isFalse();

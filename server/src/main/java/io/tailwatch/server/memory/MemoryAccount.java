@@ -31,6 +31,7 @@ public final class MemoryAccount {
             QueryRoom queryRoom,
             double roomShare,
             QueryLimit queries,
+            long queryBytes,
             QueryLimit copiedQueries,
             Headroom headroom,
             boolean refusing) {}
@@ -127,11 +128,9 @@ public final class MemoryAccount {
 
     /** Whether the load could still grow well while the log was held in so many more shards as well. */
     public boolean hasRoomForLayout(int shards) {
-        Headroom then = limitsWith
-                .apply(replicas(), List.of(layouts.getFirst(), shards))
-                .headroom();
-        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
-                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
+        Limits then = limitsWith.apply(replicas(), List.of(layouts.getFirst(), shards));
+        return then.headroom.roomForVehicles() > then.headroom.vehicles() / GROWTH_DIVISOR
+                && then.queries.maxBytes() - then.queryBytes > then.queryBytes / GROWTH_DIVISOR;
     }
 
     private int replicas() {
@@ -254,6 +253,7 @@ public final class MemoryAccount {
                 grant.room(),
                 footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
+                queryLimit.bytesOf(queries),
                 new QueryLimit((long) Math.max(0, forCopies), footprint.queryCost(), null),
                 new Headroom(
                         vehicles,
