@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderedChangesTest {
     private static final long NOW = 1_800_000_000;
@@ -418,5 +419,19 @@ class OrderedChangesTest {
 
         assertThat(log.state.rows().feeds().size()).isEqualTo(FeedTable.SPARE);
         assertThat(outcomes(-1, start(query("ride", "1", "feed 0"), NOW))).containsExactly(TOO_OLD);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/restores/delayed-start-runs-after-a-restore.md",
+            withExceptions = AssertionError.class)
+    void aRestoredClusterRunsNoDelayedStartOfARideThatEndedAfterItsBackup() {
+        AppliedLog restored = log.succeededAt(NOW + 60, true);
+        Change start = start("ride", "1", NOW + 1);
+        log.change(NOW + 1, start, end("ride", NOW + 2));
+
+        restored.change(NOW + 60, start);
+
+        assertThat(Rides.standing(restored, RIDE)).isEmpty();
     }
 }

@@ -179,11 +179,8 @@ final class RideChanges {
             throws InterruptedException, ExecutionException {
         long tick = time.schedule().tickAt(time.nowMillis());
         Map<Long, Running> running = new HashMap<>();
-        lookups.newest(rides.map(RideRecord::number)).forEach((id, one) -> {
-            if (one.lastTick() == one.query().untilTick() && one.lastTick() > tick) {
-                running.put(id, new Running(one.query(), one.asOf()));
-            }
-        });
+        lookups.standing(rides.map(RideRecord::number), tick)
+                .forEach((id, one) -> running.put(id, new Running(one.query(), one.asOf())));
         return running;
     }
 }

@@ -106,7 +106,7 @@ final class StubCluster implements AutoCloseable {
             switch (path) {
                 case "/v1/status", "/readyz", "/healthz" -> send(exchange, status());
                 case "/v1/positions" -> send(exchange, save(decode(exchange, body)));
-                case "/v1/queries" -> send(exchange, queries.list());
+                case "/v1/queries" -> send(exchange, queries.list(parameters.getOrDefault("after", -1L)));
                 case "/v1/changes" -> send(exchange, queries.apply(body, schedule.tickAt(clock.getAsLong())));
                 case "/v1/feeds/kafka/floor", "/v1/feeds/other/floor" -> send(exchange, queries.floor(body));
                 case "/v1/feeds/kafka/results" -> stream(exchange, parameters.getOrDefault("from", 0L));

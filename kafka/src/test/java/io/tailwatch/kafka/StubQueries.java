@@ -15,10 +15,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The query routes of a {@link StubCluster}, by the rules of docs/api.md but for read_at. Thread-safe. */
 final class StubQueries {
+    static final int PAGE = 200;
+
     record Reply(int status, Object body) {}
 
     private record Row(
@@ -89,12 +92,21 @@ final class StubQueries {
         return new Reply(200, floor == StandingQuery.NO_TIME ? Map.of() : Map.of("as_of", AsOf.format(floor)));
     }
 
-    synchronized Reply list() {
+    /** Long names can make a page this short. */
+    synchronized Reply list(long afterId) {
+        List<WireQuery> rest = new TreeMap<>(running)
+                .tailMap(afterId, false).values().stream()
+                        .map(WireQuery::listed)
+                        .toList();
         return new Reply(
                 200,
-                Map.of(
-                        "queries",
-                        running.values().stream().map(WireQuery::listed).toList()));
+                rest.size() <= PAGE
+                        ? Map.of("queries", rest)
+                        : Map.of(
+                                "queries",
+                                rest.subList(0, PAGE),
+                                "next_after",
+                                rest.get(PAGE - 1).query()));
     }
 
     synchronized Reply show(long id) {
