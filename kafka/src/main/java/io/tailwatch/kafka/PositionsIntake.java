@@ -22,7 +22,7 @@ final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
 
     private final Placement placement;
-    private final Position.Reader reader;
+    private final PositionReader reader;
     private final DeadLetters deadLetters;
     private final OutcomeTally tally;
     private final TailwatchClient client;
@@ -35,7 +35,7 @@ final class PositionsIntake implements Intake {
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
         placement = Placement.of(settings);
-        reader = new Position.Reader(settings);
+        reader = new PositionReader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
         tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
@@ -96,7 +96,7 @@ final class PositionsIntake implements Intake {
                     case PASSED_OVER -> Origin.PASSED_OVER;
                     default -> skipper.originOf(record, nanos, now - schedule.closeMillis(tick));
                 };
-                shipments.add(tick, position, origin, placement.yields(position, schedule));
+                shipments.add(tick, position, origin);
             }
         }
         return newest.values();
@@ -104,8 +104,8 @@ final class PositionsIntake implements Intake {
 
     private @Nullable Position read(SinkRecord record, Schedule schedule) {
         try {
-            Position position = reader.read(record);
-            // Not left to the cluster, since a batch of edges has no times.
+            Position position = reader.read(record, schedule);
+            // The cluster would not say why.
             if (!placement.isTooOld(position, schedule)) {
                 return position;
             }
