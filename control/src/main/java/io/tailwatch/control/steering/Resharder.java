@@ -185,6 +185,9 @@ public final class Resharder {
         if (objection.isPresent()) {
             return objection;
         }
+        if (!parts.hasRoom.test(layout.count())) {
+            return Optional.of("new vehicles or queries may need the heap that the new ones take");
+        }
         boolean isStuck = survey != null
                 && survey.firstShard == layout.firstShard()
                 && parts.nanos.getAsLong() - survey.sinceNanos > STUCK.toNanos()
