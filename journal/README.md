@@ -108,6 +108,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [small-json-requests](small-json-requests.md) | Can JSON with names cost under 1.5 times what binary batches do? | From 100 fixes a request it costs 1.3 to 1.8 times, and at 10 over twice. Names in results stand in the way, and at 10 the kernel and TLS. | |
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
+| [fix-times-in-the-log](fix-times-in-the-log.md) | How does no vehicle move back to an older fix? | Its shard keeps each fix's time, and refuses one that is out of order | Yes |
+| [safe-steps](safe-steps.md) | How is every change of voters safe by itself? | One rule of zones for each step, and one place for which long operations may overlap | Yes |
 | [one-reader-of-fixes](one-reader-of-fixes.md) | How do HTTP, files and Kafka come to the same verdicts? | One reader judges a fix and one an id, at the doors and not in the stored types | Yes |
 | [one-clock-of-expiry](one-clock-of-expiry.md) | When do positions, generations and layouts expire? | By the count of fixed ticks, in which an outage is one | Yes |
 
@@ -134,6 +136,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Partly |
 | [first-query](first-query.md) | What may a change with no version reach? | Only its id's first query. Each id has a packed row for an hour. | Yes |
 | [ordered-changes](ordered-changes.md) | How does no redelivery revive a ride? | The id's row keeps the newest `as_of`, and a floor covers what is forgotten | Yes |
+| [judging-the-last-slice](judging-the-last-slice.md) | When is a large event late? | At its last slice | Yes |
+| [room-for-events](room-for-events.md) | How do events fit the heap, whatever their names? | One room, granted by bytes before anything is made | Yes |
 | [streams-without-a-version](streams-without-a-version.md) | Which query does a stream mean if it names no version? | Its id's first. A restored cluster refuses an older resume, and marks every query as started. | Yes |
 | [names-in-urls](names-in-urls.md) | How does any name pass through a URL? | Strict UTF-8 in the path, or the number with `query_name` | Yes |
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |

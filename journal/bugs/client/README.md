@@ -4,6 +4,11 @@ Sending, subscriptions, repeats and `RideEvidence`. [The list of areas](../READM
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [cancelled-positions-were-repeated](cancelled-positions-were-repeated.md) | `LatestFixes` and `PositionBatcher` repeated cancelled positions | fixed |
+| [invalid-fix-kept-a-valid-one-back](invalid-fix-kept-a-valid-one-back.md) | `LatestFixes` dropped a valid fix for a newer one that was invalid | fixed |
+| [latest-fixes-after-longer-ticks](latest-fixes-after-longer-ticks.md) | After a restore with longer ticks, `LatestFixes` dropped every fix | fixed |
+| [slow-reading-put-the-clock-ahead](slow-reading-put-the-clock-ahead.md) | A slow answer put the clock of `LatestFixes` ahead | fixed |
+| [too-old-fix-closed-an-open-tick](too-old-fix-closed-an-open-tick.md) | One fix that was too old made the client take an open tick for closed | fixed |
 | [cancelled-batch-was-repeated](cancelled-batch-was-repeated.md) | A cancelled batch was still repeated | fixed |
 | [client-calls-never-ended](client-calls-never-ended.md) | Calls of the Java client could wait for ever | fixed |
 | [client-took-open-ticks-for-closed](client-took-open-ticks-for-closed.md) | After a restore with longer ticks, the Java client took open ticks for closed | fixed |

@@ -4,6 +4,8 @@ Positions, road maps, CSV files and `replay`. [The list of areas](../README.md) 
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [repeat-after-the-close-saved-no-name](repeat-after-the-close-saved-no-name.md) | A repeat after the close was accepted without its name | fixed |
+| [repeat-without-a-tick-was-a-new-report](repeat-without-a-tick-was-a-new-report.md) | A repeat with no tick was a new report | fixed |
 | [clock-ahead-saved-nothing](clock-ahead-saved-nothing.md) | A phone whose clock was 1.6 s ahead saved nothing | fixed |
 | [exclusion-matched-nobody](exclusion-matched-nobody.md) | An exclusion that matched no vehicle passed in silence | fixed |
 | [fix-passed-by-its-spelling](fix-passed-by-its-spelling.md) | A fix that was ten minutes old, or 2 km wide, was saved because of its spelling | fixed |

@@ -5,6 +5,10 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [kafka-transaction-expired](kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | open |
+| [kafka-corrected-start-was-dropped](kafka-corrected-start-was-dropped.md) | A start that corrected a ride was dropped if it had the same time | fixed |
+| [kafka-new-sink-waited-for-an-upgrade](kafka-new-sink-waited-for-an-upgrade.md) | A new rides sink waited for brokers that it did not need | fixed |
+| [kafka-old-rides-held-up-a-new-one](kafka-old-rides-held-up-a-new-one.md) | Old ride records held up a new ride | fixed |
+| [kafka-upgrade-ended-rides-that-a-backup-lacked](kafka-upgrade-ended-rides-that-a-backup-lacked.md) | The upgrade ended running rides that a restored cluster lacked | fixed |
 | [damaged-keys-merged-devices](damaged-keys-merged-devices.md) | Keys that a converter had damaged made one vehicle of several devices | fixed |
 | [kafka-hold-skipped-timely-positions](kafka-hold-skipped-timely-positions.md) | With a hold, a busy sink skipped timely positions | fixed |
 | [sink-ignored-heading-and-course](sink-ignored-heading-and-course.md) | The positions sink ignored `heading` and `course`, and chose the other carriageway | fixed |

@@ -4,8 +4,11 @@ Exhausted heaps, admission and floods. [The list of areas](../README.md) explain
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
-| [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | open |
+| [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | partly fixed |
 | [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | partly fixed |
+| [admitted-trails-never-answered](admitted-trails-never-answered.md) | With a long window, admitted trail queries were never answered | fixed |
+| [feeds-with-long-names-exhausted-the-heap](feeds-with-long-names-exhausted-the-heap.md) | Reading admitted feeds with long names ran a majority out of heap | fixed |
+| [resharding-took-back-room](resharding-took-back-room.md) | A resharding took back a quarter of the room, and vehicles were refused | fixed |
 | [ended-riders](ended-riders.md) | Riders of ended queries got past the limit on vehicles | fixed |
 | [fleet-on-one-point-exhausted-the-heap](fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | fixed |
 | [gzip-ahead-of-results](gzip-ahead-of-results.md) | Refused gzip bodies at one server made every result incomplete | fixed |

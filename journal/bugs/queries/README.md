@@ -5,6 +5,14 @@ Adding, replacing and ending queries and feeds. [The list of areas](../README.md
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [late-copy-turns-away-the-next-change](late-copy-turns-away-the-next-change.md) | A late copy of a `PUT` without `unchanged_since` makes the next change fail with 412 | limit |
+| [backlog-of-one-ride-stalled-all](backlog-of-one-ride-stalled-all.md) | A backlog of changes to one ride stalled every rider's results | fixed |
+| [end-in-another-epoch-was-superseded](end-in-another-epoch-was-superseded.md) | An end whose time had another epoch was called superseded | fixed |
+| [listing-could-not-be-posted-back](listing-could-not-be-posted-back.md) | A listing could not be posted back once a query had been replaced | fixed |
+| [name-of-a-repeat-was-not-stored](name-of-a-repeat-was-not-stored.md) | A query that was added by number did not take the name of a repeat | fixed |
+| [older-start-revived-after-an-end-without-a-time](older-start-revived-after-an-end-without-a-time.md) | An older start revived a ride that had been ended with no time | fixed |
+| [passed-until-tick-was-applied](passed-until-tick-was-applied.md) | A last tick that had long passed was applied, and ended the ride | fixed |
+| [time-switched-off-the-version](time-switched-off-the-version.md) | A time switched off the version beside it | fixed |
+| [upgrade-replayed-a-refused-change](upgrade-replayed-a-refused-change.md) | An upgrade replayed a refused change, and lost the confirmed one | fixed |
 | [refused-addition-blocked-an-end](refused-addition-blocked-an-end.md) | A late copy of an addition with no version made the next end fail with 412 | fixed |
 | [tie-of-two-partitions-goes-by-arrival](tie-of-two-partitions-goes-by-arrival.md) | Three changes of one id and time, in two partitions, end or start a ride by their order of arrival | fixed |
 | [feed-end-left-a-repeated-query](feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | fixed |

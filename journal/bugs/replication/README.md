@@ -4,12 +4,18 @@ Raft, elections, disks and shards' leases. [The list of areas](../README.md) exp
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [old-shard-away-at-the-cut](old-shard-away-at-the-cut.md) | An old shard that is away for 15 s at a resharding's cut costs two windows | open |
 | [pause-then-death-stops-a-majority](pause-then-death-stops-a-majority.md) | A long pause and then a death stop two healthy servers of three | open |
 | [sick-disk-then-death-stops-a-majority](sick-disk-then-death-stops-a-majority.md) | A sick disk and then a death stop two healthy servers of three | open |
 | [renewal-strands-saved-positions](renewal-strands-saved-positions.md) | A new generation left the old one's positions out of reach | partly fixed |
 | [disks-that-go-back-together](disks-that-go-back-together.md) | Disks that go back together pass for a power cut | limit |
 | [leases-lengthen-outages](leases-lengthen-outages.md) | Leases make two outages dearer | limit |
 | [majority-waits-after-a-power-cut](majority-waits-after-a-power-cut.md) | A healthy majority does not resume after a power cut | limit |
+| [change-of-replicas-crowded-a-zone](change-of-replicas-crowded-a-zone.md) | A change of replicas gave one zone a shard's majority | fixed |
+| [dead-server-could-not-retire](dead-server-could-not-retire.md) | One of two dead servers could not be retired, and nothing said why | fixed |
+| [five-replicas-without-room](five-replicas-without-room.md) | Five replicas were accepted where they had no safe place | fixed |
+| [no-renewal-after-five-replicas](no-renewal-after-five-replicas.md) | Two servers that were lost during a change to five replicas stopped shards for good | fixed |
+| [torn-write-stopped-four-of-five](torn-write-stopped-four-of-five.md) | One torn write left four of five servers waiting for the fifth | fixed |
 | [direct-writer-on-large-blocks](direct-writer-on-large-blocks.md) | A replica that reopened on blocks over 4 KiB could not write, and was rebuilt though it was sound | fixed |
 | [outage-deleted-old-shards](outage-deleted-old-shards.md) | An outage soon after a resharding or a renewal deleted the old shards at once | fixed |
 | [crash-in-a-swap-left-no-leader](crash-in-a-swap-left-no-leader.md) | One crash while a replica moved left its shard without a leader | fixed |

@@ -4,6 +4,8 @@ Backups, snapshots and restored clusters. [The list of areas](../README.md) expl
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [delayed-start-runs-after-a-restore](delayed-start-runs-after-a-restore.md) | A restored cluster runs a delayed start of a ride that ended after its backup | limit |
+| [full-clusters-backup-did-not-restore](full-clusters-backup-did-not-restore.md) | A full cluster's backup did not restore on the same servers | fixed |
 | [backup-crashed-on-an-added-server](backup-crashed-on-an-added-server.md) | `backup --data` crashed on a young cluster that had added a server | fixed |
 | [backup-of-an-unfed-successor-was-empty](backup-of-an-unfed-successor-was-empty.md) | `backup --data` of a successor that was given nothing replaced a good backup with an empty one | fixed |
 | [backup-overwrote-the-authority](backup-overwrote-the-authority.md) | `backup` overwrote the file of `--ca` | fixed |

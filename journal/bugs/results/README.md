@@ -7,6 +7,9 @@ Matching, streams and resumes. [The list of areas](../README.md) explains each s
 | [long-search-never-finishes](long-search-never-finishes.md) | A search that needs many ticks never finishes | open |
 | [backlog-held-up-on-a-cold-server](backlog-held-up-on-a-cold-server.md) | A stream's backlog was held up on a server that had just started | partly fixed |
 | [resume-in-a-short-stall](resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | partly fixed |
+| [cut-off-pair-delivered-with-two-copies](cut-off-pair-delivered-with-two-copies.md) | Two servers that were cut off together delivered results that no third had | fixed |
+| [large-events-ended-late-as-exact](large-events-ended-late-as-exact.md) | Large events stayed exact though their writes ended after the deadline | fixed |
+| [overtaken-fix-moved-its-vehicle-back](overtaken-fix-moved-its-vehicle-back.md) | An overtaken fix moved its vehicle back | fixed |
 | [long-deadline-gave-up-a-tick](long-deadline-gave-up-a-tick.md) | With a deadline of over a tick, a resume got `incomplete` for a result that had been delivered | fixed |
 | [names-expired-before-awaited-results](names-expired-before-awaited-results.md) | On the manual clock, names expired before a connected subscriber got its results | fixed |
 | [rider-got-its-old-slot](rider-got-its-old-slot.md) | A rider who came back to a hotspot got `exact` lists that lacked the true matches | fixed |

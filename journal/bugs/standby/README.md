@@ -6,6 +6,7 @@ Following another cluster, and switching to it. [The list of areas](../README.md
 | --- | --- | --- |
 | [old-result-incomplete-after-a-switch](old-result-incomplete-after-a-switch.md) | After a switch, the old cluster gave a delivered result as incomplete | open |
 | [successor-lacks-earlier-ticks](successor-lacks-earlier-ticks.md) | A successor gave up the tick before its first, and cannot answer for all earlier ones | partly fixed |
+| [successor-refused-its-last-copies](successor-refused-its-last-copies.md) | A successor without room for the last ticks' new vehicles left no cluster that served | fixed |
 | [no-names-after-the-owners-upgrade](no-names-after-the-owners-upgrade.md) | After its owner was upgraded in place, a standby copied no names | fixed |
 | [successor-went-back-to-the-founding](successor-went-back-to-the-founding.md) | A successor could get the shards and replicas that its owner was founded with | fixed |
 | [upgraded-standby-lacked-ends](upgraded-standby-lacked-ends.md) | A standby that was upgraded in place said `whole` without earlier ends and floors | fixed |
