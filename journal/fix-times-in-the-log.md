@@ -13,8 +13,9 @@ Three real servers took 6,850 uploads of 300 phones in 50 s, 0.2 to 5 s late and
 | Before | 83.7% | 529 | 0 of 4,434 |
 | Now | 77.2% | 0 | 4,148 of 4,148 |
 | Now, with a server killed, and all restarted before the repeats | 77.8% | 0 | 4,380 of 4,380 |
+| Now, for 95 s, with a switch to a standby after 58 s | 76.6% | 0 | 8,795 of 8,795 |
 
-The model had said 76.9%. In those runs every repeat with its tick got its first outcome. The CPU that times take was not measured.
+The model had said 76.9%. But for the switch, every repeat with its tick got its first outcome. The CPU that times take was not measured.
 
 A time is stored as it was stated. Clamped to its arrival, an overtaken fix from a clock that is ahead would look newer. The gateway takes a time at most 10 s after its tick, so one wrong fix silences its vehicle for about that long.
 
@@ -58,6 +59,6 @@ A new shard takes positions for its first tick before the last old ones are copi
 ## What is left
 
 - Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none.
-- Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 158 of about 5,600 repeats. Neither is saved.
+- Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 150 of about 11,500 repeats. Neither is saved.
 - A position without a time, or without `max_age_ms`, is compared with none.
 - What `partial=true` reads from a lost generation's files is replayed from a later start, and may have a fix that was refused.
