@@ -63,7 +63,7 @@ class EncodingRoomTest {
 
     @Test
     void liveFeedsThatFitOnlyInTurnsAllArriveOnTime() {
-        addFeeds(20, 20, K);
+        addFeeds(20, 20, 20 * K);
         gateway.begin(0);
         List<Client> feeds = read(20, 30);
         gateway.run(TICK, TICK);
@@ -114,7 +114,7 @@ class EncodingRoomTest {
 
     @Test
     void aBacklogThatProvesTooLargeForOneWriteComesInSeveral() {
-        addFeeds(1, 10, K);
+        addFeeds(1, 10, 10 * K);
         gateway.begin(40);
         Client feed = gateway.feed("feed 0", START - 39);
         feed.delayMillis = 5;
