@@ -17,4 +17,4 @@ Only the socket's time counts. Counting the wait for a turn would keep a stream 
 
 If such an event proves quick, its last slice waits for the deadline, so that `late` is true too. Holding back the whole event would have been simpler, but that reader would then end each event 600 ms into the next one's time, and never catch up.
 
-These cases were reasoned, and `LastSliceTest` plays the chosen rule on simulated time. On a real server, late `exact` events went from 369 to none, in one run each.
+These cases were reasoned, and `LastSliceTest` plays the chosen rule on simulated time. On a real server, late `exact` events went from 369 in one run to none in two.

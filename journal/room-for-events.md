@@ -15,7 +15,7 @@ One that is too large is halved, by streams and then by ticks, and a single even
 
 Claims of up to a sixteenth of the room have a quarter of it besides, so riders pass large feeds. An event that is over the room by itself goes when it is nearly alone, and then takes up to three eighths of the heap.
 
-**A wrong guess.** The first version reckoned three bytes of JSON for each byte of UTF-8, where three-byte characters take two. Each 48 MB event then seemed to fill the room of a 600 MB server by itself. It delivered 2.3 GB in 30 s. The unbounded code delivered 5.4 and 2.1 GB in two runs that it survived, on a shared machine.
+**A wrong guess.** The first version reckoned three bytes of JSON for each byte of UTF-8, where three-byte characters take two. Each 48 MB event then seemed to fill the room of a 600 MB server by itself. It delivered 2.3 GB in 30 s, and 5.0 GB with the true count. The unbounded code delivered 5.4 and 2.1 GB in two runs that it survived, on a shared machine.
 
 **Not counted.** An event that several streams hold, and that becomes late, is encoded a second time outside the room.
 
