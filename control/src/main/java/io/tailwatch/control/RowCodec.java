@@ -5,7 +5,10 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * A run of rows in memory, a checkpoint, a file or the log. Their feeds come first, and then each row as its difference
@@ -43,7 +46,7 @@ final class RowCodec {
     @SuppressWarnings("EnumOrdinal")
     static byte[] encode(List<Row> rows) {
         ByteWriter out = new ByteWriter(32 * rows.size());
-        List<String> feeds = new ArrayList<>();
+        Map<String, Integer> feeds = new LinkedHashMap<>();
         long id = 0;
         long keptUntil = 0;
         long asOf = 0;
@@ -64,12 +67,9 @@ final class RowCodec {
                 out.signed(row.fingerprint());
             }
             if (row.hasTime()) {
-                int known = feeds.indexOf(row.feed());
-                out.signed(row.asOf() - asOf).unsigned(known < 0 ? feeds.size() : known);
+                feeds.putIfAbsent(row.feed(), feeds.size());
+                out.signed(row.asOf() - asOf).unsigned(Objects.requireNonNull(feeds.get(row.feed())));
                 asOf = row.asOf();
-                if (known < 0) {
-                    feeds.add(row.feed());
-                }
             }
             if (!lasts.isEmpty()) {
                 out.unsigned(lasts.size());
@@ -84,7 +84,7 @@ final class RowCodec {
             }
         }
         ByteWriter texts = new ByteWriter(16 * feeds.size()).unsigned(feeds.size());
-        feeds.forEach(texts::text);
+        feeds.keySet().forEach(texts::text);
         return ByteWriter.ofSize(ByteWriter.unsignedBytes(texts.size()) + texts.size() + out.size())
                 .block(texts.toArray())
                 .raw(out.array(), 0, out.size())

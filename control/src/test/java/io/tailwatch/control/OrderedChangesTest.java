@@ -434,4 +434,16 @@ class OrderedChangesTest {
 
         assertThat(Rides.standing(restored, RIDE)).isEmpty();
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka/kafka-records-that-only-a-timestamp-orders.md",
+            withExceptions = AssertionError.class)
+    void aQueuesRecordThatWasTooFarAheadStaysRefused() {
+        Change start = start("ride", "1", NOW + 7200).at(new Sequence(0, 0));
+        log.change(NOW, start);
+        log.skipTo(NOW + 4000);
+
+        assertThat(outcomes(-1, start)).doesNotContain(APPLIED);
+    }
 }

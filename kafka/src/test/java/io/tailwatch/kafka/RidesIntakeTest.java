@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -548,5 +549,17 @@ class RidesIntakeTest {
         write(1, "start", now, "");
         worker.drain();
         assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka/kafka-records-that-only-a-timestamp-orders.md",
+            withExceptions = AssertionError.class)
+    void aStartWithNoTimeThatIsRepeatedAfterItsEndRevivesNothing() throws InterruptedException {
+        write(1, "start", now - 2, "");
+        write(1, "end", now - 1, "");
+        write(1, "start", now, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
     }
 }
