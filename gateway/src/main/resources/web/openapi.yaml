@@ -6,7 +6,7 @@ info:
     The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 413, 429
     or 503 the request saved nothing. A 504 hides the outcome, so repeat the request. If the cluster has tokens, each
     operation needs one with a right that it names. With watch, a token adds and ends only queries of the feed map whose names
-    begin with its status's own_query_prefix.
+    begin with its status's own_query_prefix. It may give no as_of, and gets 429 past 100 queries or two changes a second.
 security: [{}, token: []]
 paths:
   /v1/positions:
@@ -669,7 +669,7 @@ components:
     unchangedSince:
       name: unchanged_since
       in: query
-      description: From /v1/queries/version. If the query has been changed since, nothing is done, and the reply is 412.
+      description: From /v1/queries/version. If the query has been changed since, nothing is done, and the reply is 412, whatever its as_of.
       schema: {type: integer, format: int64, minimum: 0}
     addedVersion:
       name: added_version
@@ -731,7 +731,7 @@ components:
       description: A number from 0 to 2^63-1, or its digits with no leading zero. Any other text is a name. A position or a new query may not have one such as null, with U+FFFD, or with a space or an invisible character at an end.
       anyOf: [$ref: '#/components/schemas/Whole', {type: string, minLength: 1, maxLength: 256}]
     AsOf:
-      description: The caller's time for a change. It is ISO 8601 with a zone, or Unix time in s, ms, µs or ns, and at most an hour ahead.
+      description: The caller's time for a change. It is ISO 8601 with a zone, or Unix time in s, ms, µs or ns, from September 2001 to an hour ahead.
       anyOf: [{type: string}, {type: number, minimum: 0}]
     AddedVersion:
       description: With its id, a query's identity in one cluster. It is under 2^53, and 0 for a query that was added before release 0.4.0.
@@ -813,8 +813,8 @@ components:
         exclude_names: {type: array, maxItems: 16, items: {type: string}, description: 'The names of those in exclude that have one, or in its place.'}
         as_of: {$ref: '#/components/schemas/AsOf'}
         from_tick: {$ref: '#/components/schemas/Id', description: "By default now. Before a manual clock's first close, that is the first tick that positions named."}
-        until_tick: {$ref: '#/components/schemas/Id', description: 'It is 400 if it passed over 120 ticks ago, or in a PUT with a from_tick if it has passed at all.'}
-        added_version: {$ref: '#/components/schemas/AddedVersion', description: Only in a listing. It is ignored in a request.}
+        until_tick: {$ref: '#/components/schemas/Id', description: 'It is 400 if it passed over 120 ticks ago, or in a PUT with a from_tick if it has passed at all. With as_of, that is judged as of then.'}
+        added_version: {$ref: '#/components/schemas/AddedVersion', description: 'From a listing. If that query still stands as it was listed, posting it changes nothing and needs no version.'}
     Added:
       type: object
       required: [query, first_tick, added_version]
