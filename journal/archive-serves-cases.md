@@ -13,8 +13,8 @@ The options below were weighed by reading the code. Only the chosen ones were bu
 | A second command over the same folder | Safe, but a second service to run, and its metrics would not be the writer's |
 | **A child process for each case** | Chosen. It costs a JVM's start. |
 
-The child runs under `nice -n 19`, with half of the machine's memory at most, and asks the kernel to kill it first. It is killed when its client leaves or nine minutes pass, and ends by itself when its input closes, so a killed archive leaves none behind. The request goes by that input: arguments show in `ps`, and lose their letters in an ASCII locale.
-The writer's heap holds the map's tiles and the answer, which is refused at 64 MB. The gateway takes 256 connections, so that a flood cannot use up the writer's descriptors. The two still share the disk, and nothing ranks their reads and writes.
+The child runs under `nice -n 19`, with [the memory that the archive cannot take](bugs/archive/large-case-could-kill-the-archive.md), and asks the kernel to kill it first. It is killed when its client leaves or nine minutes pass, and ends by itself when its input closes, so a killed archive leaves none behind. The request goes by that input: arguments show in `ps`, and lose their letters in an ASCII locale.
+The writer's heap holds the map's tiles. The answer [waits in a file](bugs/archive/large-case-was-cut-off.md), and is refused at 64 MB. The gateway takes 256 connections, so that a flood cannot use up the writer's descriptors. The two still share the disk, and nothing ranks their reads and writes.
 
 ## Who may ask
 
@@ -75,4 +75,4 @@ java -cp 'benchmarks/target/classes:cli/target/lib/*' io.tailwatch.tools.archive
 
 - The writer's lag during a large case was not measured.
 - The warnings on the page give ticks, and not clock times.
-- The certificate is not reread, and `token add` does not know the archive's file.
+- `token add` does not know the archive's file.

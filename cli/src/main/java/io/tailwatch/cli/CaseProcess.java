@@ -14,6 +14,7 @@ import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.AskedTicks;
 import io.tailwatch.tools.archive.Incident;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -32,13 +33,21 @@ import java.util.concurrent.FutureTask;
  * neither pause the archive's writing nor end it.
  *
  * <p>The request is one line on the process's input, since others can read its arguments. It answers with a line that names
- * the rider and then the GeoJSON, or with the cause of its refusal. It ends when its input does.
+ * the rider and then the GeoJSON, or with a line that has the cause of its refusal. It ends when its input does.
  */
 final class CaseProcess implements CaseSource {
     static final int MOST_TICKS = 7200;
 
-    /** The archive's own heap holds the answer. */
+    /** A browser has to hold the answer. */
     private static final int MOST_BYTES = 64 << 20;
+
+    private static final int SLICE_BYTES = 64 << 10;
+
+    /** What the two JVMs take beside their heaps: this much, and a share of the machine for their collectors. */
+    private static final long NATIVE_BYTES = 256 << 20;
+
+    private static final double COLLECTORS_SHARE = 0.05;
+    private static final long LEAST_HEAP = 64 << 20;
 
     /** What ExitOnOutOfMemoryError exits with. */
     private static final int OUT_OF_MEMORY = 3;
@@ -46,25 +55,34 @@ final class CaseProcess implements CaseSource {
     private static final List<String> JVM_FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-XX:MaxRAMPercentage=" + 100 * ServerJvm.heapsShareOfMemory(),
+            "-Xms" + LEAST_HEAP,
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable");
 
     private final Archive archive;
+    private final long heapBytes =
+            heapBytes(ServerJvm.memoryBytes(), Runtime.getRuntime().maxMemory());
     private final List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
 
     CaseProcess(Archive archive, List<Path> graphs) {
         this.archive = archive;
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_FLAGS);
+        command.add("-Xmx" + heapBytes);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), CaseProcess.class.getName()));
         command.add(archive.path().toString());
         graphs.forEach(graph -> command.add(graph.toString()));
     }
 
+    /** Only what the archive can never take. Out of memory, a container's processes are killed together. */
+    static long heapBytes(double memory, long archivesHeap) {
+        double left = memory * (1 - COLLECTORS_SHARE) - NATIVE_BYTES - archivesHeap;
+        return Math.max(LEAST_HEAP, (long) Math.min(left, memory * ServerJvm.heapsShareOfMemory()));
+    }
+
     @Override
-    public Case open(CaseRequest request) throws IOException, InterruptedException {
+    public String write(CaseRequest request, OutputStream geoJson) throws IOException, InterruptedException {
         long ticks = AskedTicks.of(archive, request).count();
         if (ticks > MOST_TICKS) {
             throw new BadInputException(
@@ -78,36 +96,46 @@ final class CaseProcess implements CaseSource {
             input.write('\n');
             input.flush();
             // A read from a pipe cannot be interrupted.
-            var reading = new FutureTask<>(() -> process.getInputStream().readNBytes(MOST_BYTES));
+            var reading = new FutureTask<>(() -> read(process.getInputStream(), geoJson));
             Thread.ofPlatform().daemon().name("archive-case-reader").start(reading);
-            byte[] answer = reading.get();
-            if (answer.length == MOST_BYTES) {
-                throw new BadInputException(
-                        "the case is over %d MB; ask for a shorter time or a smaller k".formatted(MOST_BYTES >> 20));
-            }
-            return caseOf(process.waitFor(), answer);
+            byte[] line = reading.get();
+            return switch (process.waitFor()) {
+                case 0 -> Json.read(line, String.class);
+                case Main.BAD_INPUT -> throw new BadInputException(Json.read(line, String.class));
+                case OUT_OF_MEMORY ->
+                    throw new IOException(
+                            "it needs more than the %d MB of memory that the archive can spare; ask for a shorter time"
+                                    .formatted(heapBytes >> 20));
+                default ->
+                    throw new IOException(
+                            "its process exited with %d; see the archive's log".formatted(process.exitValue()));
+            };
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof BadInputException refusal) {
+                throw refusal;
+            }
             throw new IOException(e.getCause());
         } finally {
             var _ = process.destroyForcibly().onExit().join();
         }
     }
 
-    private static Case caseOf(int exitCode, byte[] answer) throws IOException {
-        return switch (exitCode) {
-            case 0 -> {
-                int end = 0;
-                while (answer[end] != '\n') {
-                    end++;
-                }
-                yield new Case(
-                        Json.read(Arrays.copyOf(answer, end), String.class),
-                        Arrays.copyOfRange(answer, end + 1, answer.length));
+    /** Gives the first line, and passes the rest on. */
+    private static byte[] read(InputStream answer, OutputStream rest) throws IOException {
+        var line = new ByteArrayOutputStream();
+        for (int next = answer.read(); next >= 0 && next != '\n'; next = answer.read()) {
+            line.write(next);
+        }
+        long bytes = 0;
+        for (byte[] slice = answer.readNBytes(SLICE_BYTES); slice.length > 0; slice = answer.readNBytes(SLICE_BYTES)) {
+            bytes += slice.length;
+            if (bytes > MOST_BYTES) {
+                throw new BadInputException(
+                        "the case is over %d MB; ask for a shorter time or a smaller k".formatted(MOST_BYTES >> 20));
             }
-            case Main.BAD_INPUT -> throw new BadInputException(new String(answer, UTF_8));
-            case OUT_OF_MEMORY -> throw new IOException("it needs over half of the machine's memory");
-            default -> throw new IOException("its process exited with " + exitCode + "; see the archive's log");
-        };
+            rest.write(slice);
+        }
+        return line.toByteArray();
     }
 
     /** Takes the archive's folder, and then each graph's. */
@@ -121,7 +149,7 @@ final class CaseProcess implements CaseSource {
         try {
             answer(Incident.of(new Archive(folders.getFirst()), folders.subList(1, folders.size()), request));
         } catch (BadInputException refusal) {
-            System.out.writeBytes(String.valueOf(refusal.getMessage()).getBytes(UTF_8));
+            System.out.writeBytes(Json.write(String.valueOf(refusal.getMessage())));
             exitCode = Main.BAD_INPUT;
         }
         System.out.flush();

@@ -14,7 +14,7 @@ import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Archiver;
 import io.tailwatch.transport.ListenAddress;
-import io.tailwatch.transport.tls.TlsCredential;
+import io.tailwatch.transport.tls.CertificateFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -63,9 +63,10 @@ final class ServeOptions {
         }
         var parts = new ArchiveGateway.Parts(
                 new InetSocketAddress(ListenAddress.resolve(at.host()), at.port()),
-                cert == null || key == null ? null : TlsCredential.read(cert, key),
+                cert == null || key == null ? null : new CertificateFiles(cert, key),
                 tokens,
-                archive.path().resolve("audit"),
+                archive.path(),
+                archiver::knowsTime,
                 RoadIndexes.openGraph(graphs.getLast()),
                 graphs.getLast(),
                 new CaseProcess(archive, graphs),

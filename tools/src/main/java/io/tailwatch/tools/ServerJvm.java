@@ -100,7 +100,8 @@ public final class ServerJvm {
                 : Math.min(HEAPS_SHARE_OF_MEMORY, Double.parseDouble(allowed.getValue()) / 100);
     }
 
-    private static double memoryBytes() {
+    /** The machine's, or else the container's. */
+    public static double memoryBytes() {
         return (double)
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }

@@ -22,19 +22,22 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
-import io.tailwatch.transport.tls.TlsCredential;
+import io.tailwatch.transport.tls.CertificateFiles;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.SocketAddress;
 import io.vertx.ext.web.Router;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,17 +49,22 @@ public final class ArchiveGateway implements AutoCloseable {
     /** Few, since the archive needs the process's descriptors for its files. */
     private static final int MOST_CONNECTIONS = 256;
 
+    private static final Duration REREAD = Duration.ofSeconds(1);
+
     /**
      * What it needs of its archive.
      *
      * @param certificate turns on TLS
+     * @param folder holds the audit log, and cases while they are sent
+     * @param knowsTime whether this machine's clock is known to be right
      * @param graph for the map's roads
      */
     public record Parts(
             InetSocketAddress address,
-            @Nullable TlsCredential certificate,
+            @Nullable CertificateFiles certificate,
             Path tokensFile,
-            Path auditFolder,
+            Path folder,
+            BooleanSupplier knowsTime,
             RoadGraph graph,
             Path graphFolder,
             CaseSource cases,
@@ -73,10 +81,10 @@ public final class ArchiveGateway implements AutoCloseable {
     private ArchiveGateway(Parts parts, Tokens first) {
         platform = new ThreadPlatform(1);
         eventLoop = Gateway.eventLoops(1, new ConnectionLimit(MOST_CONNECTIONS, 1, parts.certificate() != null, idle));
-        audit = new AuditLog(parts.auditFolder(), platform, parts.registry());
+        audit = new AuditLog(parts.folder().resolve("audit"), platform, parts.registry(), parts.knowsTime());
         access = new PlainAccess(
                 new TokenFile(parts.tokensFile(), first, platform.newDiskLoop("tokens"), platform::nanos), audit);
-        cases = new CaseRoute(parts.cases(), access);
+        cases = new CaseRoute(parts.cases(), access, audit, parts.folder());
         Gauge.builder("tailwatch.archive.cases.waiting", cases, CaseRoute::waiting)
                 .description("Cases that wait for another to be worked out")
                 .register(parts.registry());
@@ -111,9 +119,11 @@ public final class ArchiveGateway implements AutoCloseable {
     private HttpServer listen(Parts parts) {
         Router router = router(parts);
         RequestMemory memory = RequestMemory.ofThisProcess();
-        TlsCredential certificate = parts.certificate();
-        return eventLoop
-                .createHttpServer(Gateway.options(certificate == null ? null : certificate.options()))
+        CertificateFiles certificate = parts.certificate();
+        HttpServerOptions options = Gateway.options(
+                certificate == null ? null : certificate.current().options());
+        HttpServer server = eventLoop
+                .createHttpServer(options)
                 .requestHandler(request -> handle(router, request))
                 .invalidRequestHandler(Routes::refuseMalformed)
                 .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
@@ -122,6 +132,19 @@ public final class ArchiveGateway implements AutoCloseable {
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();
+        if (certificate != null) {
+            platform.newDiskLoop("certificate")
+                    .every(
+                            REREAD,
+                            () -> certificate
+                                    .reread()
+                                    .ifPresent(renewed -> server.updateSSLOptions(options.getSslOptions()
+                                                    .copy()
+                                                    .setKeyCertOptions(renewed.options()))
+                                            .onFailure(
+                                                    failure -> LOG.warn("Cannot use the new certificate", failure))));
+        }
+        return server;
     }
 
     private static void handle(Router router, HttpServerRequest request) {
@@ -138,7 +161,7 @@ public final class ArchiveGateway implements AutoCloseable {
     private Router router(Parts parts) {
         MapRoutes map = new MapRoutes(parts::graph, parts.graphFolder());
         Router router = Router.router(eventLoop);
-        router.get("/v1/case").handler(access.with(CaseRoute.RIGHTS, json(audit.ofRead(cases::get))));
+        router.get("/v1/case").handler(access.with(CaseRoute.RIGHTS, cases));
         router.get("/v1/map/bounds").handler(access.with(List.of(Right.WATCH), json(_ -> map.bounds())));
         router.get("/v1/map/roads/:z/:x/:y").handler(access.with(List.of(Right.WATCH), json(map::roads)));
         router.get("/metrics")

@@ -3,12 +3,12 @@ package io.tailwatch.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.StreetLabel;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +25,15 @@ class ArchiveBrowserTest extends MapInBrowser {
 
     private final List<CaseRequest> asked = new CopyOnWriteArrayList<>();
 
-    private CaseSource.Case answer(CaseRequest request) {
+    private String answer(CaseRequest request, OutputStream geoJson) throws IOException {
         asked.add(request);
         if ("<i>lost</i>".equals(request.query())) {
             throw new BadInputException("the archive has no query " + request.query());
         }
         String paths =
                 MapIncidentBrowserTest.PATHS.replace("\"window\"", "\"report\":\"<b>Thin</b> ticks\",\"window\"");
-        return new CaseSource.Case("5", paths.getBytes(UTF_8));
+        geoJson.write(paths.getBytes(UTF_8));
+        return "5";
     }
 
     @Test

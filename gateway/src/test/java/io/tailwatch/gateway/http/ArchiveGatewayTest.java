@@ -5,12 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.http.cases.CaseRoute;
-import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.Names;
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.CertificateFiles;
+import io.tailwatch.transport.tls.Pem;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,6 +24,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +34,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,11 +53,12 @@ class ArchiveGatewayTest {
     private final List<CaseRequest> begun = new CopyOnWriteArrayList<>();
     private final Semaphore mayFinish = new Semaphore(0);
     private final AtomicInteger working = new AtomicInteger();
+    private volatile byte[] paths = "{\"paths\":1}".getBytes(UTF_8);
     private TestArchive archive;
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        archive = new TestArchive(folder, request -> {
+        archive = new TestArchive(folder, (request, geoJson) -> {
             working.incrementAndGet();
             begun.add(request);
             try {
@@ -54,7 +66,8 @@ class ArchiveGatewayTest {
             } finally {
                 working.decrementAndGet();
             }
-            return new CaseSource.Case("phone-1", "{\"paths\":1}".getBytes(UTF_8));
+            geoJson.write(paths);
+            return "phone-1";
         });
     }
 
@@ -208,5 +221,93 @@ class ArchiveGatewayTest {
                         .body())
                 .contains("at most 16");
         assertThat(begun).isEmpty();
+    }
+
+    private HttpResponse<InputStream> beginDownload() throws Exception {
+        mayFinish.release();
+        return http.send(
+                HttpRequest.newBuilder(archive.uri(RIDE))
+                        .header("Authorization", "Bearer " + archive.agent.secret())
+                        .build(),
+                HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    @Test
+    void theLargestCasesArriveWholeWhileOthersAreBeingDownloaded() throws Exception {
+        paths = new byte[64 << 20];
+
+        var replies = List.of(beginDownload(), beginDownload(), beginDownload());
+
+        for (var reply : replies) {
+            assertThat(reply.headers().firstValue("Content-Type")).contains("application/json");
+            assertThat(reply.body().transferTo(OutputStream.nullOutputStream())).isEqualTo(paths.length);
+        }
+        assertThat(archive.auditFolder.getParent()).isDirectoryNotContaining("glob:**/case-*");
+    }
+
+    @Test
+    void clientsThatDoNotReadHoldFewCasesAndOnlyUntilTheyLeave() throws Exception {
+        paths = new byte[16 << 20];
+        List<HttpResponse<InputStream>> unread = new ArrayList<>();
+        for (int i = 0; i < CaseRoute.MOST_UNSENT; i++) {
+            unread.add(beginDownload());
+        }
+        mayFinish.release();
+
+        assertThat(get(RIDE, archive.agent).join().body()).contains("still being downloaded");
+        unread.getFirst().body().close();
+        await("there is room", () -> status(RIDE, archive.agent) == 200);
+    }
+
+    @Test
+    void noAuditLineIsDeletedUntilTheClockIsKnownToBeRight() throws IOException {
+        Path old = Files.createDirectories(archive.auditFolder).resolve("agent.20010101T000000.000Z.jsonl");
+        Files.writeString(old, "an old line");
+        mayFinish.release();
+
+        assertThat(status(RIDE, archive.agent)).isEqualTo(200);
+        assertThat(old).exists();
+
+        archive.knowsTime = true;
+        await("the old line has gone", () -> Files.notExists(old));
+    }
+
+    @Test
+    void aRenewedCertificateIsServedWithoutARestart(@TempDir Path folder) throws Exception {
+        var authority = CertificateAuthority.create(folder, "a");
+        Path cert = folder.resolve("https.pem");
+        Path key = folder.resolve("https.key");
+        Member host = new Member(0, "127.0.0.1", 0, 0);
+        var _ = authority.issue(host, cert, key);
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        trusted.setCertificateEntry("ca", authority.certificate());
+        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        try (var secure = new TestArchive(folder, (_, _) -> "", new CertificateFiles(cert, key))) {
+            int port = secure.uri("/").getPort();
+            assertThat(shownAt(port, trust)).isEqualTo(Pem.certificates(cert).getFirst());
+
+            Files.delete(cert);
+            Files.delete(key);
+            var _ = authority.issue(host, cert, key);
+
+            await(
+                    "it shows the new one",
+                    () -> shownAt(port, trust).equals(Pem.certificates(cert).getFirst()));
+        }
+    }
+
+    /** With a context of its own, which can resume no session. */
+    private static Certificate shownAt(int port, TrustManagerFactory trust) {
+        try {
+            SSLContext tls = SSLContext.getInstance("TLS");
+            tls.init(null, trust.getTrustManagers(), null);
+            try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+                return socket.getSession().getPeerCertificates()[0];
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
     }
 }

@@ -6,11 +6,13 @@ import io.tailwatch.gateway.http.cases.CaseRoute;
 import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.transport.tls.CertificateFiles;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An archive's gateway on loopback, with the given cases. */
 final class TestArchive implements AutoCloseable {
@@ -20,17 +22,23 @@ final class TestArchive implements AutoCloseable {
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final Path tokensFile;
     final Path auditFolder;
+    volatile boolean knowsTime;
     private final ArchiveGateway gateway;
 
     TestArchive(Path folder, CaseSource cases) {
+        this(folder, cases, null);
+    }
+
+    TestArchive(Path folder, CaseSource cases, @Nullable CertificateFiles certificate) {
         tokensFile = folder.resolve("tokens.json");
         auditFolder = folder.resolve("audit");
         Tokens.create(tokensFile, List.of(agent, watcher, metrics));
         gateway = ArchiveGateway.start(new ArchiveGateway.Parts(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                null,
+                certificate,
                 tokensFile,
-                auditFolder,
+                folder,
+                () -> knowsTime,
                 TestGateway.TWO_ROADS.graph(),
                 folder,
                 cases,

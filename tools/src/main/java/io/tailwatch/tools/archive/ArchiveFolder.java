@@ -31,6 +31,14 @@ record ArchiveFolder(Path path) {
         Series get(String series) {
             return byName.getOrDefault(series, new Series(new TreeMap<>()));
         }
+
+        /** 0 if there are no files. */
+        long firstTick() {
+            return byName.values().stream()
+                    .mapToLong(series -> series.files().firstKey())
+                    .min()
+                    .orElse(0);
+        }
     }
 
     private Path originFile() {

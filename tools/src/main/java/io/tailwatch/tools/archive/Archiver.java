@@ -45,6 +45,7 @@ public final class Archiver {
     private final @Nullable Duration kept;
     private final Report report;
     private final InstantSource clock;
+    private final CheckedClock checkedClock;
     private final OpenHistories open;
     private final List<Following> followed = new ArrayList<>();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -62,6 +63,7 @@ public final class Archiver {
         this.archive = archive;
         this.kept = kept;
         this.clock = clock;
+        checkedClock = new CheckedClock(clock);
         report = new Report(out);
         given = new GivenWays(sources, report);
         open = new OpenHistories(archive, report);
@@ -77,7 +79,7 @@ public final class Archiver {
             if (lock.tryLock() == null) {
                 throw new BadInputException("another archive is being written in " + archive.path());
             }
-            Expiry expiry = new Expiry(archive, kept, clock, report);
+            Expiry expiry = new Expiry(archive, kept, checkedClock, report);
             while (true) {
                 given.read(archive.first().exists());
                 take(discovery.look(ways()), expiry);
@@ -94,6 +96,11 @@ public final class Archiver {
     /** On any thread. */
     public ArchiveProgress progress() {
         return report.progress();
+    }
+
+    /** Whether this machine's clock is known to agree with the cluster's. On any thread. */
+    public boolean knowsTime() {
+        return checkedClock.isRight();
     }
 
     /** A handover names every successor, which has its predecessor's authority and tokens. */

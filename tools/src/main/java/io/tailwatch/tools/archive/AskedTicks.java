@@ -6,18 +6,25 @@ import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The first and last tick of a request. A time stands for the tick that it lies in. */
 public record AskedTicks(long from, long until) {
     private static final long MAX_TICK = 1L << 62;
 
     public static AskedTicks of(Archive archive, CaseRequest request) throws IOException {
-        long from = tick(archive, request, request.from());
-        long until = tick(archive, request, request.until());
+        List<Instant> times = Stream.of(request.from(), request.until())
+                .flatMap(text -> IsoTimes.parse(text).stream())
+                .toList();
+        long tickMs = times.isEmpty() ? 0 : tickMillis(archive, request, times);
+        long from = tick(request.from(), tickMs);
+        long until = tick(request.until(), tickMs);
         if (from < 0 || until < from || until > MAX_TICK) {
             throw new BadInputException("from and until must be ticks or times, with from first, not %s and %s"
                     .formatted(BadInputException.quote(request.from()), BadInputException.quote(request.until())));
@@ -29,10 +36,10 @@ public record AskedTicks(long from, long until) {
         return until - from + 1;
     }
 
-    private static long tick(Archive archive, CaseRequest request, String text) throws IOException {
+    private static long tick(String text, long tickMs) {
         Optional<Instant> time = IsoTimes.parse(text);
         if (time.isPresent()) {
-            return Math.floorDiv(time.get().toEpochMilli(), tickMillis(archive, request));
+            return Math.floorDiv(time.get().toEpochMilli(), tickMs);
         }
         try {
             return WholeNumbers.parse(text);
@@ -42,22 +49,33 @@ public record AskedTicks(long from, long until) {
         }
     }
 
-    private static long tickMillis(Archive archive, CaseRequest request) throws IOException {
+    /** That of the history which served these times. A restore may have changed it. */
+    private static long tickMillis(Archive archive, CaseRequest request, List<Instant> times) throws IOException {
         var _ = archive.first().origin();
-        Set<Long> lengths = new HashSet<>();
+        NavigableMap<Instant, Long> lengthsSince = new TreeMap<>();
         for (Map.Entry<Integer, ArchiveFolder> history : archive.folders().entrySet()) {
             ArchiveOrigin origin = history.getValue().origin();
             if (origin.wallClock()
                     && (request.history() == null || history.getKey().equals(request.history()))) {
-                lengths.add(origin.tickMs());
+                long first =
+                        Math.max(origin.servedFrom(), history.getValue().list().firstTick());
+                lengthsSince.put(Instant.ofEpochMilli(first * origin.tickMs()), origin.tickMs());
             }
         }
-        if (lengths.size() != 1) {
+        if (lengthsSince.isEmpty()) {
             throw new BadInputException(
-                    lengths.isEmpty()
-                            ? "the archive's ticks are not known to be times, as on the manual clock; give ticks"
-                            : "the archive's histories have ticks of different lengths; give ticks, or name a history");
+                    "the archive's ticks are not known to be times, as on the manual clock; give ticks");
         }
-        return lengths.iterator().next();
+        long length = Objects.requireNonNullElse(lengthsSince.floorEntry(times.getFirst()), lengthsSince.firstEntry())
+                .getValue();
+        for (Map.Entry<Instant, Long> later :
+                lengthsSince.tailMap(times.getFirst()).entrySet()) {
+            if (later.getValue() != length && !later.getKey().isAfter(times.getLast())) {
+                throw new BadInputException(
+                        "the cluster was restored with ticks of another length at %s; ask for a time before or after that"
+                                .formatted(later.getKey()));
+            }
+        }
+        return length;
     }
 }

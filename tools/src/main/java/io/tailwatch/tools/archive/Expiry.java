@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class Expiry {
     private record Time(long nowMs) {}
 
     private final Archive archive;
-    private final InstantSource clock;
+    private final CheckedClock clock;
     private final Report report;
     private final Path file;
     private final Duration kept;
@@ -37,7 +36,7 @@ final class Expiry {
     private long doneNanos = System.nanoTime() - EVERY.toNanos();
 
     /** @param asked null for as long as the last run kept them */
-    Expiry(Archive archive, @Nullable Duration asked, InstantSource clock, Report report) throws IOException {
+    Expiry(Archive archive, @Nullable Duration asked, CheckedClock clock, Report report) throws IOException {
         this.archive = archive;
         this.clock = clock;
         this.report = report;
@@ -58,7 +57,7 @@ final class Expiry {
             return;
         }
         doneNanos = System.nanoTime();
-        long limit = Math.min(clock.millis(), timeOf(cluster)) - kept.toMillis();
+        long limit = clock.earlierOf(timeOf(cluster)) - kept.toMillis();
         for (ArchiveFolder folder : archive.folders().values()) {
             List<Path> old = folder.exists() ? filesBefore(folder, limit) : new ArrayList<>();
             if (old.isEmpty()) {

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -41,7 +42,14 @@ final class Following {
         QueryFollower queries = new QueryFollower(folder, files, heldThrough, contact, report);
         tasks.add(queries::follow);
         writers.add(queries.writer());
-        var shared = new Shared(contact, report, clock, queries::hearOf, isLater && origin.firstTick() > 0);
+        AtomicLong newest = new AtomicLong(-1);
+        LongConsumer onTick = tick -> {
+            if (newest.getAndAccumulate(tick, Math::max) < tick) {
+                report.advancedTo(tick);
+            }
+            queries.hearOf(tick);
+        };
+        var shared = new Shared(contact, report, clock, onTick, isLater && origin.firstTick() > 0);
         for (int shard = 0; shard < origin.shards(); shard++) {
             ShardFollower follower = new ShardFollower(folder, files, shard, heldThrough, shared);
             tasks.add(follower::followThePresent);

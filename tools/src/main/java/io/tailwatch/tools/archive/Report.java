@@ -21,7 +21,7 @@ final class Report {
     private boolean hasBegun;
     private final Set<String> causesOfWaiting = new HashSet<>();
     private long remindedNanos;
-    private long reportedTick;
+    private int unreportedTicks;
     private long newestTick = -1;
     private long positions;
     private long bytes;
@@ -64,18 +64,21 @@ final class Report {
     synchronized void wrote(int window, long tick, int morePositions, long moreBytes) {
         positions += morePositions;
         bytes += moreBytes;
-        if (tick > newestTick) {
-            newestTick = tick;
-            advancedNanos = System.nanoTime();
-        }
         if (!hasBegun || !causesOfWaiting.isEmpty()) {
             say("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
                     .formatted(tick, 2 * Math.max(window, Schedule.LEAST_WINDOW) + SPARE_TICKS));
             hasBegun = true;
             causesOfWaiting.clear();
-            reportedTick = tick;
-        } else if (tick >= reportedTick + TICKS_BETWEEN_REPORTS) {
-            reportedTick = tick;
+            unreportedTicks = 0;
+        }
+    }
+
+    /** For the newest tick of its own history. Another's may be of another length, and so have any number. */
+    synchronized void advancedTo(long tick) {
+        newestTick = tick;
+        advancedNanos = System.nanoTime();
+        if (unreportedTicks++ == TICKS_BETWEEN_REPORTS) {
+            unreportedTicks = 1;
             String each = positions == 0 ? "" : String.format(Locale.ROOT, ", %.2f each", (double) bytes / positions);
             say(String.format(
                     Locale.ROOT,

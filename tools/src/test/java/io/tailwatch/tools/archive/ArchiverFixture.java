@@ -46,6 +46,7 @@ abstract class ArchiverFixture {
     volatile MockCluster atAddress;
     volatile long nowMillis = Long.MAX_VALUE;
     Duration kept = Duration.ofHours(1);
+    Archiver archiver;
     FutureTask<Void> run;
     Thread runner;
 
@@ -92,7 +93,7 @@ abstract class ArchiverFixture {
     }
 
     void start(List<Archiver.Source> sources) {
-        Archiver archiver = new Archiver(sources, archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
+        archiver = new Archiver(sources, archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
         run = new FutureTask<>(() -> {
             archiver.run();
             return null;

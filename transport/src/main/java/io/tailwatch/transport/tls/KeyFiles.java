@@ -179,7 +179,7 @@ public final class KeyFiles {
         }
     }
 
-    private static void requireInDate(TlsCredential read, TlsCredential inUse, Path file) {
+    static void requireInDate(TlsCredential read, TlsCredential inUse, Path file) {
         try {
             if (!read.certificate().equals(inUse.certificate())) {
                 read.certificate().checkValidity();

@@ -144,9 +144,9 @@ public final class AuditLog {
                 () -> DiskRoom.of(parts.liveness(), parts.self().id()));
     }
 
-    /** Outside a cluster, where the machine's own clock must do. */
-    public AuditLog(Path folder, Platform platform, MeterRegistry registry) {
-        this(folder, platform, registry, platform.wall()::millis, () -> true, () -> DiskRoom.ENOUGH);
+    /** Outside a cluster, by the machine's own clock. No line is deleted while that may be wrong. */
+    public AuditLog(Path folder, Platform platform, MeterRegistry registry, BooleanSupplier knowsTime) {
+        this(folder, platform, registry, platform.wall()::millis, knowsTime, () -> DiskRoom.ENOUGH);
     }
 
     private AuditLog(

@@ -1,15 +1,19 @@
 package io.tailwatch.gateway.http.cases;
 
+import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.access.AuditedRequest;
 import io.tailwatch.gateway.http.access.PlainAccess;
 import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
+import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,11 +25,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a past ride's case. One is worked out at a time, since each reads every vehicle's positions. */
-public final class CaseRoute implements AutoCloseable {
+public final class CaseRoute implements Handler<RoutingContext>, AutoCloseable {
     /** A case has results and paths. */
     public static final List<Right> RIGHTS = List.of(Right.WATCH, Right.VEHICLES);
 
     public static final int MOST_WAITING = 4;
+
+    /** Bounds what clients that do not read can take of the disk. */
+    public static final int MOST_UNSENT = 16;
 
     /** With its wait. A connection that is silent for ten minutes is closed. */
     private static final Duration LONGEST = Duration.ofMinutes(9);
@@ -36,6 +43,8 @@ public final class CaseRoute implements AutoCloseable {
 
     private final CaseSource source;
     private final PlainAccess access;
+    private final AuditLog audit;
+    private final Path folder;
     private final ThreadPoolExecutor worker = new ThreadPoolExecutor(
             1,
             1,
@@ -47,21 +56,39 @@ public final class CaseRoute implements AutoCloseable {
                 throw new Refusal(429, MOST_WAITING + " cases are waiting already; try again when one is done");
             });
 
-    public CaseRoute(CaseSource source, PlainAccess access) {
+    /** The event loop's. */
+    private int unsent;
+
+    public CaseRoute(CaseSource source, PlainAccess access, AuditLog audit, Path folder) {
         this.source = source;
         this.access = access;
+        this.audit = audit;
+        this.folder = folder;
+    }
+
+    @Override
+    public void handle(RoutingContext request) {
+        var file = new CaseFile(folder);
+        var answer = audit.ofRead(_ -> get(request, file)).answer(request).whenComplete((_, failure) -> {
+            if (failure != null) {
+                file.close();
+            }
+        });
+        Replies.whenDone(request, answer, _ -> {
+            unsent++;
+            file.sendTo(request.response()).onComplete(_ -> unsent--);
+        });
     }
 
     /** Every refusal comes through the future, and so gets its audit line. */
-    public CompletableFuture<byte[]> get(RoutingContext request) {
+    private CompletableFuture<Void> get(RoutingContext request, CaseFile file) {
         return CompletableFuture.completedFuture(request)
                 .thenApply(CaseRoute::parse)
-                .thenCompose(asked -> inTurn(request, asked))
-                .thenApply(found -> {
-                    note(request, "rider", found.rider());
+                .thenCompose(asked -> inTurn(request, asked, file))
+                .thenAccept(rider -> {
+                    note(request, "rider", rider);
                     // Its token may have been removed meanwhile.
                     access.require(request, RIGHTS);
-                    return found.geoJson();
                 });
     }
 
@@ -69,9 +96,12 @@ public final class CaseRoute implements AutoCloseable {
         return worker.getQueue().size();
     }
 
-    private CompletableFuture<CaseSource.Case> inTurn(RoutingContext request, CaseRequest asked) {
-        var found = new CompletableFuture<CaseSource.Case>();
-        var work = new FutureTask<>(() -> open(asked, found), true);
+    private CompletableFuture<String> inTurn(RoutingContext request, CaseRequest asked, CaseFile file) {
+        if (unsent >= MOST_UNSENT) {
+            throw new Refusal(429, unsent + " cases are still being downloaded; try again when one is done");
+        }
+        var found = new CompletableFuture<String>();
+        var work = new FutureTask<>(() -> write(asked, file, found), true);
         worker.execute(work);
         long timer = request.vertx()
                 .setTimer(
@@ -89,9 +119,9 @@ public final class CaseRoute implements AutoCloseable {
         return found;
     }
 
-    private void open(CaseRequest asked, CompletableFuture<CaseSource.Case> found) {
+    private void write(CaseRequest asked, CaseFile file, CompletableFuture<String> found) {
         try {
-            found.complete(source.open(asked));
+            found.complete(source.write(asked, file.open()));
         } catch (IOException e) {
             found.completeExceptionally(new Refusal(503, "cannot work out the case: " + e.getMessage()));
         } catch (InterruptedException _) {

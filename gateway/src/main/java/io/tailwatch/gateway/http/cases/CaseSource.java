@@ -2,12 +2,10 @@ package io.tailwatch.gateway.http.cases;
 
 import io.tailwatch.model.CaseRequest;
 import java.io.IOException;
+import java.io.OutputStream;
 
 /** Works out the cases of an archive. */
 public interface CaseSource {
-    /** The rider is a name or a number. */
-    record Case(String rider, byte[] geoJson) {}
-
-    /** Blocks. When it is interrupted, the work stops too. */
-    Case open(CaseRequest request) throws IOException, InterruptedException;
+    /** Blocks, and gives the rider's name or number. When it is interrupted, the work stops too. */
+    String write(CaseRequest request, OutputStream geoJson) throws IOException, InterruptedException;
 }
