@@ -309,10 +309,16 @@ class ArchiveCommandTest {
         return run;
     }
 
-    private void awaitIncident(FutureTask<Void> archive, String options) throws InterruptedException {
-        while (Run.of(folder, INCIDENT + options).exitCode() != 0) {
-            assertThat(archive).isNotDone();
-            Thread.sleep(100);
+    private void awaitIncident(FutureTask<Void> archive, String options) {
+        for (Run run = Run.of(folder, INCIDENT + options);
+                run.exitCode() != 0;
+                run = Run.of(folder, INCIDENT + options)) {
+            assertThat(archive).as(run.err()).isNotDone();
+            try {
+                Thread.sleep(100);
+            } catch (InterruptedException timedOut) {
+                throw new AssertionError(run.err(), timedOut);
+            }
         }
     }
 
