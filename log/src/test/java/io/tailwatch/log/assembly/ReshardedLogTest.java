@@ -19,7 +19,6 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.testkit.Clashes;
-import io.tailwatch.transport.Topic;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -211,8 +210,6 @@ class ReshardedLogTest {
                 .as("while it may return")
                 .hasCauseInstanceOf(PositionLog.AwayException.class);
         show(WHOLE.changing(2, line -> line.suspending(1, CUT_AT).renewing(1, List.of(), CUT_AT)));
-        cluster.servers.forEach(server -> server.serve(
-                Topic.READ_REMAINS, (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("no files"))));
 
         assertHas(
                 cluster.await(gateway.readPart(0, CUT_AT + 1)),
