@@ -4,6 +4,10 @@ The archive of positions, and `incident`. [The list of areas](../README.md) expl
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [archive-kept-its-first-certificate](archive-kept-its-first-certificate.md) | The archive served its first certificate until it was restarted | fixed |
+| [archive-paged-after-longer-ticks](archive-paged-after-longer-ticks.md) | A working archive paged as stopped after a restore with longer ticks | fixed |
+| [large-case-could-kill-the-archive](large-case-could-kill-the-archive.md) | A large case could get the archive killed | fixed |
+| [large-case-was-cut-off](large-case-was-cut-off.md) | A case within the limit was cut off after its 200 | fixed |
 | [archive-asked-reused-hosts-with-an-old-token](archive-asked-reused-hosts-with-an-old-token.md) | On reused hosts, the archive asked the new cluster only with a retired folder's token | fixed |
 | [archive-away-at-a-switch](archive-away-at-a-switch.md) | An archive that was away at a switch lost the old cluster's last ticks | fixed |
 | [archive-away-for-two-switches](archive-away-for-two-switches.md) | An archive that was away for two switches missed ticks | fixed |
