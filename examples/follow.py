@@ -12,6 +12,7 @@ import os
 import sys
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Iterator
 from typing import Any
@@ -32,7 +33,7 @@ class Ride:
     def __init__(self, servers: list[str], query: str) -> None:
         self.servers = itertools.cycle(servers)
         self.server = next(self.servers)
-        self.path = f"/v1/queries/{query}"
+        self.path = "/v1/queries/" + urllib.parse.quote(query, safe="")
 
     def failed(self, failure: Exception) -> None:
         if isinstance(failure, urllib.error.HTTPError) and failure.code < 429 and failure.code != 408:
@@ -69,6 +70,8 @@ class Ride:
                 with call(url, last=last_tick) as stream:
                     if stream.status == 204:
                         return
+                    # From now on it resumes, and so may have the room that is kept for a lost server's streams.
+                    last_tick = self.first_tick - 1 if last_tick is None else last_tick
                     for line in stream:
                         if line.startswith(b"data: ") and line.endswith(b"\n"):
                             result = json.loads(line.removeprefix(b"data: "))

@@ -1,13 +1,13 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.FeedEvent;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** How far a subscription has got. It lets each tick through once, and in order. Not thread-safe. */
 final class Cursor {
     private long nextTick;
     private final long untilTick;
-    private OptionalLong lastDelivered = OptionalLong.empty();
+    private boolean hasDelivered;
 
     Cursor(long fromTick, long untilTick) {
         nextTick = fromTick;
@@ -18,8 +18,20 @@ final class Cursor {
         return nextTick;
     }
 
-    OptionalLong lastDelivered() {
-        return lastDelivered;
+    boolean hasDelivered() {
+        return hasDelivered;
+    }
+
+    /**
+     * What tells a server that a stream is not new, and may have the room that is kept for a lost server's. A leading zero says that the
+     * tick has not been read.
+     */
+    @Nullable
+    String lastEventId() {
+        if (nextTick == Subscription.FROM_NOW) {
+            return null;
+        }
+        return (hasDelivered || nextTick == 0 ? "" : "0") + (nextTick - 1);
     }
 
     /** A server has said where a stream from now begins. False if an earlier one named an earlier tick. */
@@ -36,9 +48,7 @@ final class Cursor {
 
     /** For the stream of one query, which starts only once. */
     boolean isOfALaterQuery(FeedEvent event) {
-        return lastDelivered.isPresent()
-                && event.tick() >= nextTick
-                && !event.started().isEmpty();
+        return hasDelivered && event.tick() >= nextTick && !event.started().isEmpty();
     }
 
     /** Whether the event is the next and is wanted. Throws if it skips a tick. */
@@ -47,7 +57,7 @@ final class Cursor {
         if (event.tick() < nextTick) {
             return false;
         }
-        if (lastDelivered.isPresent() && event.tick() > nextTick) {
+        if (hasDelivered && event.tick() > nextTick) {
             throw new ClientException(
                     ClientException.NO_REPLY, "a server sent tick " + event.tick() + " in place of " + nextTick);
         }
@@ -55,7 +65,7 @@ final class Cursor {
         if (event.tick() > untilTick) {
             return false;
         }
-        lastDelivered = OptionalLong.of(event.tick());
+        hasDelivered = true;
         return true;
     }
 }

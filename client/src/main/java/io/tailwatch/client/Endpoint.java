@@ -22,6 +22,7 @@ final class Endpoint {
     final URI url;
     final PrioritySemaphore connections;
     final PrioritySemaphore openings;
+    final Rivals rivals = new Rivals();
     volatile boolean untrusted;
     /** Whether a connection to it has ever failed. */
     volatile boolean wasUnreachable;

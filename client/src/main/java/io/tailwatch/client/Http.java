@@ -13,8 +13,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -105,17 +105,9 @@ final class Http implements AutoCloseable {
         }
         try {
             HttpResponse<byte[]> response = client.send(request, head -> bodyOf(head, time));
-            if (cluster != null
-                    && response.statusCode() == Reply.CONFLICT
-                    && !response.headers()
-                            .firstValue(ApiNames.CLUSTER_HEADER)
-                            .orElse(cluster)
-                            .equals(cluster)) {
-                return Reply.ofAnotherCluster(server, response.body());
-            }
-            String notOwner =
-                    response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
-            return Reply.of(server, response.statusCode(), response.body(), notOwner)
+            UnaryOperator<String> header =
+                    name -> response.headers().firstValue(name).orElse("");
+            return Reply.of(server, response.statusCode(), response.body(), header, cluster)
                     .closingIn(response.headers().firstValueAsLong(PositionBatchCodec.CLOSES_IN_HEADER));
         } catch (IOException e) {
             return Reply.failed(server, e);
@@ -129,32 +121,31 @@ final class Http implements AutoCloseable {
         return earlier == null ? new TimedBody(time.left()) : new HangUp(earlier.body());
     }
 
-    StreamConnection stream(URI target, String accept, OptionalLong lastEventId, Credential with) throws IOException {
+    StreamConnection stream(URI target, String accept, @Nullable String lastEventId, Credential with)
+            throws IOException {
         return connect(target, accept, lastEventId, with, readTimeout);
     }
 
     private StreamConnection connect(
-            URI target, String accept, OptionalLong lastEventId, Credential with, Duration longestSilence)
+            URI target, String accept, @Nullable String lastEventId, Credential with, Duration longestSilence)
             throws IOException {
         return new StreamConnection(
                 targets.of(target), accept, lastEventId, headers(with), streamSockets, longestSilence);
     }
 
     StreamConnection openExport(URI target, Duration longestSilence) throws IOException {
-        return connect(target, PositionBatchCodec.MEDIA_TYPE, OptionalLong.empty(), credential(), longestSilence)
+        return connect(target, PositionBatchCodec.MEDIA_TYPE, null, credential(), longestSilence)
                 .ask();
     }
 
     InputStream download(URI server, String path, String accept) throws IOException {
-        StreamConnection connection = connect(
-                        server.resolve(path), accept, OptionalLong.empty(), credential(), DOWNLOAD_SILENCE)
+        StreamConnection connection = connect(server.resolve(path), accept, null, credential(), DOWNLOAD_SILENCE)
                 .ask();
         if (connection.status() == 200) {
             return connection.body();
         }
         try (connection) {
-            throw Reply.of(server, connection.status(), connection.body().readAllBytes())
-                    .asException();
+            throw connection.reply(server).asException();
         }
     }
 

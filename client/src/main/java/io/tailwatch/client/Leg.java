@@ -2,9 +2,10 @@ package io.tailwatch.client;
 
 import io.tailwatch.model.FeedEvent;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** One connection of a {@link Subscription}, read on a thread of its own. */
 final class Leg implements Runnable {
     private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
+
+    /** More than any keep-alive has. */
+    private static final int LEAST_PART_OF_AN_EVENT = 64;
+
+    private static final long NOT_BEGUN = Long.MIN_VALUE;
 
     /**
      * What it asks for.
@@ -21,7 +27,7 @@ final class Leg implements Runnable {
     record Request(
             String target,
             long firstTick,
-            OptionalLong lastEventId,
+            @Nullable String lastEventId,
             @Nullable Long addedVersion) {}
 
     final Endpoint endpoint;
@@ -33,6 +39,9 @@ final class Leg implements Runnable {
     long heardMillis;
     boolean queuing = true;
 
+    /** Whether it is in the middle of an event that is taking too long. */
+    boolean crawls;
+
     volatile boolean isAnswered;
 
     private final Router router;
@@ -42,6 +51,10 @@ final class Leg implements Runnable {
     // Guarded by this. Neither is set while the listener runs, which must not be interrupted.
     private @Nullable Thread reader;
     private @Nullable StreamConnection unanswered;
+
+    // Of what is being read. Only its own thread uses them.
+    private long frameBytes;
+    private long frameBeganMillis = NOT_BEGUN;
 
     Leg(
             Subscription subscription,
@@ -110,10 +123,12 @@ final class Leg implements Runnable {
             if (reply.status() != 200) {
                 return reply;
             }
-            EventReader events =
-                    EventReader.of(connection.body(), router.options.json(), connection.text("Content-Type"));
+            EventReader events = EventReader.of(
+                    new Arrivals(connection.body()), router.options.json(), connection.text("Content-Type"));
             for (byte[] bytes = events.next(); !dropped && !subscription.isOver(); bytes = events.next()) {
                 long receivedMillis = router.options.clock().millis();
+                frameBytes = 0;
+                frameBeganMillis = NOT_BEGUN;
                 subscription.keptAlive(this);
                 if (bytes.length > 0 && !deliver(events.decode(bytes), receivedMillis)) {
                     break;
@@ -133,6 +148,28 @@ final class Leg implements Runnable {
             subscription.deliver(this, event, receivedMillis);
         }
         return setInterruptible(true);
+    }
+
+    /** A large event takes a while. Meanwhile its bytes are signs of life, and a leg that is dropped must leave the link to the others. */
+    private final class Arrivals extends FilterInputStream {
+        Arrivals(InputStream body) {
+            super(body);
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+            if (dropped) {
+                return -1;
+            }
+            if (frameBytes >= LEAST_PART_OF_AN_EVENT) {
+                long nowMillis = router.options.clock().millis();
+                frameBeganMillis = frameBeganMillis == NOT_BEGUN ? nowMillis : frameBeganMillis;
+                subscription.arriving(Leg.this, frameBeganMillis, nowMillis);
+            }
+            int count = in.read(bytes, offset, length);
+            frameBytes += count;
+            return count;
+        }
     }
 
     private StreamConnection ask() throws IOException {

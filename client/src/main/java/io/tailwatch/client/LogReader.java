@@ -142,6 +142,10 @@ public final class LogReader implements AutoCloseable {
         return new ShardStream(this, cluster, shard, fromTick, untilTick);
     }
 
+    long nowMillis() {
+        return options.clock().millis();
+    }
+
     Backoff newBackoff() {
         return new Backoff(options.giveUpAfter());
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.wire.ApiNames;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
@@ -7,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +32,14 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     /** Stands for a 401 that another server behind the same address may not give. */
     private static final int TOKEN_IN_DOUBT = 493;
 
-    static final int CONFLICT = 409;
+    private static final int CONFLICT = 409;
 
     /** Stands for the 409 of a server that is not of the cluster which the request names. */
     private static final int OTHER_CLUSTER = 492;
 
     private static final int COME_AGAIN = 408;
+
+    static final int TOO_LARGE = 413;
 
     static Reply of(URI server, int status, byte[] body) {
         return of(server, status, body, "");
@@ -45,8 +49,15 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
         return new Reply(server, status, body, status >= 500 && status != 503, notOwner, OptionalLong.empty());
     }
 
-    static Reply ofAnotherCluster(URI server, byte[] body) {
-        return of(server, OTHER_CLUSTER, body);
+    /**
+     * @param header gives each of the reply's headers, and empty text for one that it lacks
+     * @param cluster the one that the request named
+     */
+    static Reply of(URI server, int status, byte[] body, UnaryOperator<String> header, @Nullable String cluster) {
+        String its = header.apply(ApiNames.CLUSTER_HEADER);
+        return status == CONFLICT && cluster != null && !its.isEmpty() && !its.equals(cluster)
+                ? of(server, OTHER_CLUSTER, body)
+                : of(server, status, body, header.apply(ApiNames.NOT_OWNER_HEADER));
     }
 
     static Reply failed(URI server, Exception cause) {

@@ -2,8 +2,10 @@ package io.tailwatch.client;
 
 import io.tailwatch.client.log.Race;
 import io.tailwatch.client.log.ShardReader;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.LogDescription;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -20,13 +22,13 @@ import java.util.Optional;
  */
 public final class ShardStream implements AutoCloseable {
     private final LogReader log;
-    private final boolean onManualClock;
+    private final LogDescription cluster;
     private final int serverCount;
     private final ShardReader ticks;
 
     ShardStream(LogReader log, LogDescription cluster, int shard, long fromTick, long untilTick) {
         this.log = log;
-        onManualClock = cluster.onManualClock();
+        this.cluster = cluster;
         List<URI> servers = new ArrayList<>(log.serversOf(cluster));
         int leader = servers.indexOf(cluster.leaders().get(shard));
         Collections.rotate(servers, -(leader < 0 ? shard : leader));
@@ -50,14 +52,17 @@ public final class ShardStream implements AutoCloseable {
         for (int breaks = 1; ticks.hasTicksLeft(); breaks++) {
             URI server = LogReader.persist(backoff, () -> ticks.connect(Duration.ZERO));
             try {
-                return ticks.read();
+                Optional<ShardTick> tick = ticks.read();
+                if (tick.isEmpty() && !hasHandedOver(server)) {
+                    throw new EOFException("the stream ended before tick " + nextTick());
+                }
+                return tick;
             } catch (IOException e) {
                 ticks.close();
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
                 }
-                // A manual clock may stand still for days.
-                if (e instanceof SocketTimeoutException && onManualClock) {
+                if (e instanceof SocketTimeoutException && mayBeOpen()) {
                     backoff = log.newBackoff();
                 }
                 if (breaks % serverCount == 0 && !backoff.pause()) {
@@ -66,6 +71,31 @@ public final class ShardStream implements AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    /** Behind a proxy that speaks HTTP/1.0, a stream that breaks between two ticks looks like one that has ended. */
+    private boolean hasHandedOver(URI server) throws InterruptedException {
+        try {
+            return endsBeforeNextTick(cluster) || endsBeforeNextTick(log.describe(server));
+        } catch (ClientException noAnswer) {
+            return false;
+        }
+    }
+
+    private boolean endsBeforeNextTick(LogDescription told) {
+        LogDescription.Tenure tenure = told.tenure();
+        return told.cluster().equals(cluster.cluster())
+                && told.history().equals(cluster.history())
+                && tenure.name().equals(cluster.tenure().name())
+                && tenure.hasHandedOver()
+                && tenure.limit() != null
+                && tenure.limit().tick() <= nextTick();
+    }
+
+    /** A stream is silent until its next tick has closed, and a manual clock may stand still for days. */
+    private boolean mayBeOpen() {
+        Schedule schedule = new Schedule(false, cluster.tickMs(), cluster.closeDelayMs());
+        return cluster.onManualClock() || nextTick() >= schedule.lastClosedAt(log.nowMillis());
     }
 
     @Override

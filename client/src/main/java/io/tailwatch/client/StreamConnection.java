@@ -9,7 +9,6 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -22,17 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class StreamConnection implements AutoCloseable {
     private final HttpURLConnection connection;
     private final String accept;
+    private final @Nullable String cluster;
     private int status;
 
     StreamConnection(
             URI target,
             String accept,
-            OptionalLong lastEventId,
+            @Nullable String lastEventId,
             Map<String, String> headers,
             SSLSocketFactory tls,
             Duration readTimeout)
             throws IOException {
         this.accept = accept;
+        cluster = headers.get(ApiNames.CLUSTER_HEADER);
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);
@@ -42,7 +43,9 @@ final class StreamConnection implements AutoCloseable {
         connection.setInstanceFollowRedirects(false);
         connection.setUseCaches(false);
         connection.setRequestProperty("Accept", accept);
-        lastEventId.ifPresent(tick -> connection.setRequestProperty("Last-Event-ID", Long.toString(tick)));
+        if (lastEventId != null) {
+            connection.setRequestProperty("Last-Event-ID", lastEventId);
+        }
         // Otherwise the socket would outlive the client, in a cache that the whole process shares.
         connection.setRequestProperty("Connection", "close");
         headers.forEach(connection::setRequestProperty);
@@ -87,7 +90,7 @@ final class StreamConnection implements AutoCloseable {
     /** What the head comes to. The body of a 200 is left to be read. */
     Reply reply(URI server) throws IOException {
         byte[] refusal = status == HttpURLConnection.HTTP_OK ? new byte[0] : body().readAllBytes();
-        return Reply.of(server, status, refusal, text(ApiNames.NOT_OWNER_HEADER));
+        return Reply.of(server, status, refusal, this::text, cluster);
     }
 
     InputStream body() throws IOException {

@@ -49,6 +49,7 @@ public final class Subscription implements AutoCloseable {
     private final ResultListener listener;
     private final long keepAliveMillis;
     private final long silenceMillis;
+    private final Pace pace;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final Semaphore wakeUps = new Semaphore(0);
 
@@ -63,15 +64,15 @@ public final class Subscription implements AutoCloseable {
     /** How many legs in a row have been opened for silence. */
     private int silentLegs;
 
-    private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
-    private long tickMillis;
-    private long overdueAtMillis = Long.MAX_VALUE;
-    private long excusedUntilMillis = Long.MIN_VALUE;
     /** When a feed's second leg should have had its answer. */
     private long answerDueMillis = Long.MAX_VALUE;
 
     private Backoff backoff;
     private @Nullable Reply lastFailure;
+
+    /** One leg's final refusal, which counts only if the others fall silent. */
+    private @Nullable Reply refusal;
+
     private boolean hasBeenAgreedTo;
 
     /** No more events are delivered. The supervisor completes the future, once the listener has returned. */
@@ -95,6 +96,7 @@ public final class Subscription implements AutoCloseable {
         this.listener = listener;
         keepAliveMillis = router.options.patience().toMillis();
         silenceMillis = 2 * keepAliveMillis;
+        pace = new Pace(keepAliveMillis);
         backoff = new Backoff(router.options.giveUpAfter());
     }
 
@@ -188,6 +190,13 @@ public final class Subscription implements AutoCloseable {
         if (legs.isEmpty()) {
             open(router.best(nextTick()), now);
         } else if (now - newest().heardMillis >= toleratedSilenceMillis()) {
+            if (refusal != null) {
+                finish(refusal.asException());
+                return 0;
+            }
+            if (newest().crawls) {
+                pace.allowSlowerArrivals();
+            }
             silentLegs += newest().queuing ? 0 : 1;
             Endpoint silent = newest().endpoint;
             router.suspect(silent);
@@ -195,8 +204,12 @@ public final class Subscription implements AutoCloseable {
             open(router.healthy(nextTick(), endpointsInUse()).orElseGet(() -> router.best(nextTick())), now);
         } else if (now >= rivalDueMillis()) {
             // A cut-off server sends keep-alives until it notices, which takes longer than a deadline allows.
-            overdueAtMillis = Long.MAX_VALUE;
-            router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
+            if (legs.get(0).endpoint.rivals.admit(nextTick())) {
+                pace.askedElsewhere();
+                router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
+            } else {
+                pace.lookAgainSoon(now);
+            }
         } else if (now >= answerDueMillis) {
             // The second server may have been lost with the first. To wait for its silence too would take until the
             // deadline.
@@ -210,9 +223,8 @@ public final class Subscription implements AutoCloseable {
         return Math.min(newest().heardMillis + toleratedSilenceMillis(), dueMillis) - now;
     }
 
-    /** A piece excuses an overdue event only until a keep-alive is missed. A server that dies between two pieces leaves little time. */
     private long rivalDueMillis() {
-        return Math.max(overdueAtMillis, Math.min(excusedUntilMillis, newest().heardMillis + keepAliveMillis * 5 / 4));
+        return pace.rivalDueMillis(newest().heardMillis);
     }
 
     /** A lone address may be a proxy that queues new streams, and each further leg lengthens its queue. */
@@ -251,7 +263,7 @@ public final class Subscription implements AutoCloseable {
                 this,
                 router,
                 endpoint,
-                new Leg.Request(target, nextTick(), cursor.lastDelivered(), version),
+                new Leg.Request(target, nextTick(), hasBeenAgreedTo ? cursor.lastEventId() : null, version),
                 credential,
                 now);
         threads.execute(leg);
@@ -362,7 +374,7 @@ public final class Subscription implements AutoCloseable {
             renewBackoff();
         }
         if (leg.equals(successor) && !isOver()) {
-            if (leg.request.lastEventId().isEmpty() && cursor.lastDelivered().isPresent()) {
+            if (leg.request.lastEventId() == null && cursor.hasDelivered()) {
                 // One that starts from now may begin anywhere.
                 return Reply.comeAgain(leg.endpoint.url, "the first tick was delivered after this request");
             }
@@ -422,6 +434,10 @@ public final class Subscription implements AutoCloseable {
         if (!cursor.advance(event)) {
             return false;
         }
+        if (!leg.equals(legs.get(0))) {
+            legs.get(0).endpoint.rivals.won(event.tick());
+            pace.expectQuickArrivals();
+        }
         dropLegsExcept(leg);
         inListener = true;
         return true;
@@ -435,21 +451,23 @@ public final class Subscription implements AutoCloseable {
     private synchronized void listened(FeedEvent event, long receivedMillis) {
         inListener = false;
         legs.forEach(this::keptAlive);
-        long deadline = event.deadlineMillis();
-        overdueAtMillis = Long.MAX_VALUE;
-        if (query == null && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
-            // The next tick closes at this deadline. Half a tick later there is still time to ask elsewhere.
-            // But a cluster that was as slow in this tick is busy, and a second stream would only add to that.
-            tickMillis = deadline - lastDeadlineMillis;
-            overdueAtMillis = Math.max(deadline + tickMillis / 2, receivedMillis + tickMillis + tickMillis / 8);
+        if (query == null && pace.received(event, receivedMillis)) {
             wakeUps.release();
         }
-        lastDeadlineMillis = deadline;
     }
 
-    /** A server that sends a piece of the event is not cut off, and a second stream would only add to a slow tick's work. */
+    /** A piece of the event has come. */
     synchronized void progressed(long receivedMillis) {
-        excusedUntilMillis = receivedMillis + tickMillis / 2;
+        pace.progressed(receivedMillis);
+    }
+
+    /** More bytes of an event have come. If it crawls they count for nothing, so that a server with a slow link gets a rival. */
+    synchronized void arriving(Leg leg, long beganMillis, long nowMillis) {
+        leg.crawls = pace.isCrawl(nowMillis - beganMillis);
+        if (!leg.crawls) {
+            keptAlive(leg);
+            pace.progressed(nowMillis);
+        }
     }
 
     synchronized void admitted(Leg leg) {
@@ -463,6 +481,8 @@ public final class Subscription implements AutoCloseable {
             wakeUps.release();
         }
         leg.heardMillis = router.options.clock().millis();
+        leg.crawls = false;
+        refusal = null;
         renewBackoff();
     }
 
@@ -482,7 +502,12 @@ public final class Subscription implements AutoCloseable {
             if (why.blamesServer()) {
                 router.suspect(leg.endpoint);
             }
-            lastFailure = why;
+            refusal = why.isWorthRepeating() || legs.isEmpty() ? null : why;
+            if (refusal == null) {
+                lastFailure = why;
+            } else {
+                newest().heardMillis = router.options.clock().millis();
+            }
             wakeUps.release();
         }
     }

@@ -123,11 +123,16 @@ public final class TailwatchClient implements AutoCloseable {
 
     private static <T, R> List<R> inRequests(List<T> all, Request<T, R> request) throws InterruptedException {
         List<R> answers = new ArrayList<>(all.size());
-        for (int from = 0; from < all.size(); from += Query.MAX_PER_REQUEST) {
+        for (int most = Query.MAX_PER_REQUEST; answers.size() < all.size(); ) {
+            List<T> part = all.subList(answers.size(), Math.min(all.size(), answers.size() + most));
             try {
-                answers.addAll(request.make(all.subList(from, Math.min(all.size(), from + Query.MAX_PER_REQUEST))));
+                answers.addAll(request.make(part));
             } catch (ClientException failure) {
-                throw from == 0 ? failure : failure.afterAnEffect();
+                // Only the servers, and any proxy, know how many bytes they take.
+                if (failure.status() != Reply.TOO_LARGE || part.size() == 1) {
+                    throw answers.isEmpty() ? failure : failure.afterAnEffect();
+                }
+                most = (part.size() + 1) / 2;
             }
         }
         return answers;

@@ -40,11 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SubscriptionTest {
-    private static long from(HttpExchange exchange) {
+    static long from(HttpExchange exchange) {
         return Long.parseLong(exchange.getRequestURI().getQuery().replaceAll(".*from=", ""));
     }
 
-    private static byte[] event(long tick, long deadlineMillis, boolean json) {
+    static byte[] event(long tick, long deadlineMillis, boolean json) {
         FeedEvent event = new FeedEvent(
                 tick,
                 deadlineMillis,
@@ -56,7 +56,7 @@ class SubscriptionTest {
                 : FeedCodec.frame(event);
     }
 
-    private static void write(HttpExchange exchange, byte[] bytes) throws IOException {
+    static void write(HttpExchange exchange, byte[] bytes) throws IOException {
         if (exchange.getResponseCode() < 0) {
             exchange.sendResponseHeaders(200, 0);
         }
@@ -102,6 +102,32 @@ class SubscriptionTest {
             follow(options(server).withPatience(Duration.ofHours(1)), 3, 5);
         }
         assertThat(named).containsExactly("null", "3", "4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 02", "0, -1"})
+    void aStreamThatWasAgreedToResumesEvenBeforeItsFirstEvent(long fromTick, String id) throws IOException {
+        List<String> named = new CopyOnWriteArrayList<>();
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+            named.add(String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID")));
+            write(exchange, number == 0 ? FeedCodec.keepAlive() : event(from(exchange), 0, false));
+        })) {
+            follow(options(server).withPatience(Duration.ofHours(1)), fromTick, fromTick);
+        }
+        assertThat(named).containsExactly("null", id);
+    }
+
+    @Test
+    void goesRoundAServerOfAnotherCluster() throws IOException {
+        try (FakeServer foreign = new FakeServer((number, exchange) -> {
+                    exchange.getResponseHeaders().add("Tailwatch-Cluster", "other");
+                    reply(exchange, 409, "{}");
+                });
+                FakeServer own = new FakeServer((number, exchange) -> write(exchange, event(0, 0, false)))) {
+            assertThat(follow(options(foreign, own).withCluster("own"), 0, 0)).hasSize(1);
+            assertThatThrownBy(() -> follow(options(foreign).withCluster("own"), 0, 0))
+                    .hasMessageContaining("409");
+        }
     }
 
     /** The second may be lost too, or only slow. */

@@ -112,7 +112,7 @@ public final class StreamRoom {
                 up.put(id, told);
             }
         }
-        countDisplaced(up);
+        countDisplaced(up, members.size());
         recentPlaces.add((int) own.places);
         int before = recentPlaces.size() > REVIEWS_OF_LAG ? recentPlaces.remove() : recentPlaces.element();
         long elsewhere = up.values().stream().mapToLong(Told::places).sum() - own.places;
@@ -121,7 +121,7 @@ public final class StreamRoom {
         allowance = new Allowance(limit - elsewhere - displaced, before, up.size() - 1, rank);
     }
 
-    private void countDisplaced(Map<Integer, Told> up) {
+    private void countDisplaced(Map<Integer, Told> up, int members) {
         long now = parts.liveness().nowMillis();
         long change = 0;
         for (var before : lastUp.entrySet()) {
@@ -138,7 +138,8 @@ public final class StreamRoom {
         for (var back : up.entrySet()) {
             change -= lastUp.containsKey(back.getKey()) ? 0 : back.getValue().places;
         }
-        displaced = now > displacedUntilMillis ? 0 : Math.max(0, displaced + change);
+        // With all servers back, the room that is kept for a loss is there for any that have yet to resume.
+        displaced = now > displacedUntilMillis || up.size() >= members ? 0 : Math.max(0, displaced + change);
         lastUp = up;
     }
 

@@ -144,6 +144,21 @@ class StreamRoomTest {
     }
 
     @Test
+    void nothingIsKeptForTheStreamsOfAServerThatIsBack() {
+        start("---", 1);
+        servers.forEach(server -> server.places.set(3000));
+        time.advance(Duration.ofSeconds(2));
+        down.add(0);
+        servers.getFirst().places.set(0);
+        time.advance(Duration.ofSeconds(5));
+
+        down.remove(0);
+        time.advance(Duration.ofSeconds(1));
+
+        assertThat(servers.get(1).room.left()).isEqualTo(6000);
+    }
+
+    @Test
     void onlyOneServerGivesOutTheLastPlace() {
         start("---", 1);
         servers.forEach(server -> server.places.set(2 * MOST / 3));

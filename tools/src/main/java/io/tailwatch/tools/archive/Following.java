@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Keeps one cluster's tenure in its folder. Its queries and each of its shards go at their own pace. */
@@ -17,14 +18,22 @@ final class Following {
     /**
      * What its shards have in common.
      *
+     * @param through the last tick of the shard that is furthest behind
      * @param succeedsAnother whether the archive has an earlier cluster's ticks, and so misses any that it lacks of this one
      */
-    record Shared(Contact contact, Report report, InstantSource clock, LongConsumer onTick, boolean succeedsAnother) {}
+    record Shared(
+            Contact contact,
+            Report report,
+            InstantSource clock,
+            LongConsumer onTick,
+            LongSupplier through,
+            boolean succeedsAnother) {}
 
     final Contact contact;
     final List<Task> tasks = new ArrayList<>();
     final List<SeriesWriter> writers = new ArrayList<>();
     final ArchiveFolder folder;
+    private final List<ShardFollower> shards = new ArrayList<>();
     private final AtomicInteger endedTasks = new AtomicInteger();
 
     Following(Archive archive, ClusterDiscovery.Sighting seen, Report report, InstantSource clock) throws IOException {
@@ -41,13 +50,19 @@ final class Following {
         QueryFollower queries = new QueryFollower(folder, files, heldThrough, contact, report);
         tasks.add(queries::follow);
         writers.add(queries.writer());
-        var shared = new Shared(contact, report, clock, queries::hearOf, isLater && origin.firstTick() > 0);
+        var shared =
+                new Shared(contact, report, clock, queries::hearOf, this::through, isLater && origin.firstTick() > 0);
         for (int shard = 0; shard < origin.shards(); shard++) {
             ShardFollower follower = new ShardFollower(folder, files, shard, heldThrough, shared);
+            shards.add(follower);
             tasks.add(follower::followThePresent);
             tasks.add(follower::fillHoles);
             writers.addAll(follower.writers());
         }
+    }
+
+    private long through() {
+        return shards.stream().mapToLong(ShardFollower::next).min().orElseThrow() - 1;
     }
 
     void run(Task task) throws IOException, InterruptedException {

@@ -61,7 +61,8 @@ final class Report {
         }
     }
 
-    synchronized void wrote(int window, long tick, int morePositions, long moreBytes) {
+    /** @param through the last tick of the shard that is furthest behind */
+    synchronized void wrote(int window, long tick, long through, int morePositions, long moreBytes) {
         positions += morePositions;
         bytes += moreBytes;
         if (tick > newestTick) {
@@ -74,13 +75,13 @@ final class Report {
             hasBegun = true;
             causesOfWaiting.clear();
             reportedTick = tick;
-        } else if (tick >= reportedTick + TICKS_BETWEEN_REPORTS) {
-            reportedTick = tick;
+        } else if (through >= reportedTick + TICKS_BETWEEN_REPORTS) {
+            reportedTick = through;
             String each = positions == 0 ? "" : String.format(Locale.ROOT, ", %.2f each", (double) bytes / positions);
             say(String.format(
                     Locale.ROOT,
                     "Archived through tick %d: %,d positions in %,d bytes%s",
-                    tick,
+                    through,
                     positions,
                     bytes,
                     each));

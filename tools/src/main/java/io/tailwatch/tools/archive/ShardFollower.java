@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Keeps one shard's ticks as they come. One thread follows the present, and another asks again for what was away. */
 final class ShardFollower {
@@ -26,6 +27,7 @@ final class ShardFollower {
     private final Report report;
     private final SeenStops stops;
     private final LongConsumer onTick;
+    private final LongSupplier through;
     private final Awaited awaited;
     private final PositionWriter present;
     private final PositionWriter holes;
@@ -34,7 +36,7 @@ final class ShardFollower {
     private final long ownFrom;
 
     /** The first tick that is not written, awaited or missed. */
-    private long next;
+    private volatile long next;
 
     /** A new archive misses nothing by starting late. */
     private boolean hasBegun;
@@ -50,6 +52,7 @@ final class ShardFollower {
         report = shared.report();
         stops = new SeenStops(shard, shared.clock());
         onTick = shared.onTick();
+        through = shared.through();
         Series series = files.get(Series.ofShard(shard));
         awaited = new Awaited(folder, shard, series, contact.latest().log().oldestTick());
         present = new PositionWriter(folder, shard);
@@ -60,6 +63,10 @@ final class ShardFollower {
         next = Math.max(last + 1, origin.wholeFrom());
         ownFrom = origin.firstTick();
         hasBegun = last >= 0 || shared.succeedsAnother();
+    }
+
+    long next() {
+        return next;
     }
 
     List<SeriesWriter> writers() {
@@ -134,7 +141,7 @@ final class ShardFollower {
         PositionBatch all = PositionBatch.join(tick.tick(), tick.batches());
         boolean isSuspect = tick.mark() == Mark.LEAPT && !stops.explain(found, tick.tick());
         long bytes = writer.append(isSuspect ? ArchiveFrame.LEAPT : ArchiveFrame.POSITIONS, all);
-        report.wrote(found.log().window(), tick.tick(), all.size(), bytes);
+        report.wrote(found.log().window(), tick.tick(), through.getAsLong(), all.size(), bytes);
         onTick.accept(tick.tick());
     }
 

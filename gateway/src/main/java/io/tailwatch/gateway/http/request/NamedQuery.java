@@ -69,7 +69,7 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
     /** Queries of a release before 0.4.0 may share a version. */
     private StandingQuery withVersion(QueryBook book, OptionalLong from, Optional<LastEventId> last) {
         List<StandingQuery> lives = known(book);
-        long tick = last.map(LastEventId::tick).orElse(from.orElse(Long.MAX_VALUE));
+        long tick = last.filter(LastEventId::wasRead).map(LastEventId::tick).orElse(from.orElse(Long.MAX_VALUE));
         return lives.stream().filter(life -> life.covers(tick)).findFirst().orElse(lives.getLast());
     }
 
