@@ -7,6 +7,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.tools.archive.Incident;
+import io.tailwatch.tools.names.AbsentIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -24,7 +25,10 @@ final class IncidentReport {
             List<Result> results,
             Incident.Findings findings,
             Function<List<Sighting>, String> table) {
-        return exclusions(incident.query())
+        return exclusions(incident.query(), findings.absent())
+                + findings.absent().warnings().stream()
+                        .map(line -> "Warning: " + line + "\n")
+                        .collect(Collectors.joining())
                 + summary(results, findings.sightings(), table)
                 + "The thinnest tick that these results depend on had %d positions.%n".formatted(findings.fewest())
                 + warning(findings.holes())
@@ -34,10 +38,12 @@ final class IncidentReport {
                         .collect(Collectors.joining());
     }
 
-    private static String exclusions(Query query) {
-        return query.exclude().isEmpty()
+    private static String exclusions(Query query, AbsentIds absent) {
+        List<Long> leftOut =
+                query.exclude().stream().filter(number -> !absent.has(number)).toList();
+        return leftOut.isEmpty()
                 ? ""
-                : query.exclude().stream()
+                : leftOut.stream()
                         .map(number -> EvidenceTable.shown(
                                 number,
                                 query.names().exclude().stream()

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -71,7 +73,7 @@ final class Outbox {
     private final Closes closes = new Closes();
     private final Hedges hedges = new Hedges(System::nanoTime);
 
-    /** The newest tick for which a position has been refused as late. */
+    /** The newest tick that a reply has shown to be closed. */
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
     /** Of each kind, the newest errand that has yet to leave. */
@@ -89,8 +91,13 @@ final class Outbox {
 
     /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Payload batch, Consumer<Receipt> soFar) {
+        return send(batch, soFar, null);
+    }
+
+    /** @param isCancelled by index, the positions that no further attempt is to have */
+    CompletableFuture<Receipt> send(Payload batch, Consumer<Receipt> soFar, @Nullable IntPredicate isCancelled) {
         if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.weight()), batch.tick())) {
-            Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
+            Delivery delivery = new Delivery(batch, soFar, isCancelled, room, router.newBackoff(), forget);
             try {
                 CompletableFuture<Receipt> receipt = delivery.begin();
                 board(delivery, batch.size());
@@ -253,7 +260,7 @@ final class Outbox {
                         call, backoff, mayRepeat ? hedges.of(call, closes.lastNanos(tick)) : Hedges.Hedge.NONE);
                 reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
                 bundle.read(reply);
-                if (bundle.foundLate()) {
+                if (bundle.foundClosed(reply)) {
                     closed.accumulateAndGet(tick, Math::max);
                 } else if (seemedClosed && reply.closesInMillis().orElse(0) > 0) {
                     // A cluster that was restored with longer ticks has lower numbers.

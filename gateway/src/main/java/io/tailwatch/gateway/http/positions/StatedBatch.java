@@ -6,12 +6,16 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Ticks;
 import io.tailwatch.model.VehicleNames;
+import io.tailwatch.model.fix.BatchTime;
+import io.tailwatch.model.fix.FieldMeaning;
+import io.tailwatch.model.fix.OwnTime;
+import io.tailwatch.model.fix.PositionFields;
+import io.tailwatch.model.fix.PositionFields.Field;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
-import io.tailwatch.roads.PositionFields;
-import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
+import io.tailwatch.roads.StatedPlaces;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -54,7 +58,7 @@ final class StatedBatch {
     private final IntArrayList indexOfFix = new IntArrayList();
 
     // The position being read.
-    final PositionFields fields;
+    final PositionFields fields = new PositionFields();
     private final Set<Field> named = EnumSet.noneOf(Field.class);
     private @Nullable String firstFault;
     private int times;
@@ -62,7 +66,6 @@ final class StatedBatch {
     StatedBatch(RoadGraph graph, Schedule schedule) {
         this.graph = graph;
         this.schedule = schedule;
-        fields = new PositionFields(graph);
     }
 
     /** Gives the tick. */
@@ -131,11 +134,11 @@ final class StatedBatch {
     }
 
     void endPosition() {
-        String fault = firstFault == null ? fields.fault() : firstFault;
+        String fault = firstFault == null ? StatedPlaces.fault(fields, graph) : firstFault;
         if (fault != null) {
             addInvalid(fault);
         } else if (!fields.isOnEdge()) {
-            fixes.add(fields.fix());
+            fixes.add(Fix.of(fields));
             indexOfFix.add(positions.size());
             positions.add(fields.vehicle(), fields.name(), 0, 0);
         } else if (((fields.edgeId() | fields.offsetDm()) & ~(long) Integer.MAX_VALUE) != 0) {
@@ -154,9 +157,10 @@ final class StatedBatch {
      * Only a batch with coordinates waits for the snapper.
      *
      * @param runningTick for a batch that names none
+     * @param ticksKept how many earlier ticks may have the fixes of such a batch already
      */
     CompletableFuture<CheckedPositions> place(
-            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick) {
+            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick, int ticksKept) {
         Long stated = tick;
         if (stated == null && maxAgeMillis == BatchTime.STRICT) {
             throw new Refusal(400, "tick is missing; only a batch with " + MAX_AGE + " may leave it out");
@@ -169,7 +173,7 @@ final class StatedBatch {
                 ? CompletableFuture.completedFuture(points)
                 : snapper.thenApply(ready -> snap(ready, points));
         return placed.thenCompose(_ -> stated == null ? runningTick.get() : CompletableFuture.completedFuture(stated))
-                .thenApply(known -> checked(known, batch, points));
+                .thenApply(known -> checked(known, batch, points, stated == null ? ticksKept : 0));
     }
 
     private long[] snap(Snapper snapper, long[] points) {
@@ -189,13 +193,13 @@ final class StatedBatch {
                 : "no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon();
     }
 
-    private CheckedPositions checked(long tick, PositionBatch read, long[] points) {
+    private CheckedPositions checked(long tick, PositionBatch read, long[] points, int earlierTicks) {
         BatchTime batchTime = new BatchTime(tick, schedule, maxAgeMillis);
         checkTicks(batchTime);
         double[] shares = sharesOfTick(batchTime);
         var batch = new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
         CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
-        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares);
+        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares, earlierTicks);
     }
 
     private void checkTicks(BatchTime batchTime) {
@@ -221,9 +225,9 @@ final class StatedBatch {
         Arrays.fill(shares, Double.NaN);
         for (StatedTime own : ownTimes) {
             double share = own.time().shareOfTick(batchTime);
-            String fault = Double.isNaN(share) ? own.time().fault(own.meaning().asTime(), batchTime) : null;
+            String fault = Double.isNaN(share) ? own.time().fault(own.meaning(), batchTime) : null;
             if (fault != null) {
-                faults.putIfAbsent(own.index(), "its own " + own.meaning().name() + " " + fault);
+                faults.putIfAbsent(own.index(), fault);
             }
             // Of a position's times the earliest is the fix's, and a later one is when the device sent it.
             if (Double.isNaN(shares[own.index()]) || share < shares[own.index()]) {

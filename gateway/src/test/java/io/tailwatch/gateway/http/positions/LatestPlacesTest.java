@@ -8,6 +8,7 @@ import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.store.Stamp;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +58,12 @@ class LatestPlacesTest {
             6000 | 'gps_time':1484035208                                         | late
             0    | 'time':1799999999.5                                           | late
             6000 | 'time':null                                                   | accepted
-            6000 | 'time':1800000002                                             | invalid
+            1000 | 'time':1800000002                                             | invalid
+            6000 | 'time':1800000002                                             | accepted
+            6000 | 'time':1800000006999                                          | accepted
+            6000 | 'time':1800000007                                             | invalid
+            90000 | 'time':1800000011                                            | invalid
+            6000 | 'ts':1800000002; 'ts':1800000004; 'ts':1800000003             | conflict accepted conflict
             6000 | 'time':'2027-01-15T07:59:58'                                  | invalid
             6000 | 'time':1799999900,'accuracy':2000                             | invalid
             6000 | 'fixTime':1799999900,'deviceTime':1800000000                  | late
@@ -98,12 +104,41 @@ class LatestPlacesTest {
     }
 
     @Test
-    void aRepeatWithNoTickIsANewReport() {
+    void theLatestFixCountsAgainInTheNextTick() {
         post(api, "'max_age_ms':6000", "'time':1799999998");
         api.cluster.now = TICK * 1000 + 1000;
 
         post(api, "'max_age_ms':6000,'tick':null", "'time':1799999998")
                 .assertJson("{'tick':1800000001,'accepted':1,'rejected':[]}");
+    }
+
+    @Test
+    void theLogGetsEachTimeAndWhetherItsFixMayBeInAnotherTick() {
+        String times =
+                "'time':1799999996250; 'time':null; 'time':1799999998500; 'time':1799999990000; 'time':1799990000000";
+        long older = 1_799_999_996_250L;
+        long newer = 1_799_999_998_500L;
+
+        post(api, "'max_age_ms':6000", times);
+        assertThat(api.cluster.lastStamps)
+                .containsExactly(
+                        Stamp.of(newer, Stamp.Kind.FOR_ANY_TICK),
+                        Stamp.NONE,
+                        Stamp.of(older, Stamp.Kind.FOR_ANY_TICK),
+                        Stamp.of(1_799_999_990_000L, Stamp.Kind.TOO_OLD),
+                        Stamp.NONE);
+
+        post(api, "'max_age_ms':6000,'tick':" + TICK, times);
+        assertThat(api.cluster.lastStamps)
+                .containsExactly(
+                        Stamp.of(newer, Stamp.Kind.FOR_ITS_TICK),
+                        Stamp.NONE,
+                        Stamp.of(older, Stamp.Kind.FOR_ITS_TICK),
+                        Stamp.NONE,
+                        Stamp.NONE);
+
+        post(api, "'tick':" + TICK, "'time':" + TICK);
+        assertThat(api.cluster.lastStamps).isEmpty();
     }
 
     @Test
