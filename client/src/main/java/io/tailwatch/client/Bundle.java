@@ -3,8 +3,10 @@ package io.tailwatch.client;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.Json;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,10 @@ final class Bundle {
 
     /** A listed refusal takes twice the bytes of its position, so an overloaded cluster is asked for a digit each. */
     private static final String PATH = "/v1/positions?brief=true";
+
+    interface Post {
+        Reply ask(Call call) throws InterruptedException;
+    }
 
     private record Rejection(int index, String reason) {}
 
@@ -63,18 +69,77 @@ final class Bundle {
                 .orElseThrow();
     }
 
-    Call call(boolean json) {
-        return parts.get(0).join(parts).post(PATH, json);
+    /** Makes the attempt, in several requests if one would be too large. The reply stands for them all. */
+    Reply send(boolean json, BodyLimit limit, Post post) throws InterruptedException {
+        Payload all = parts.get(0).join(parts);
+        outcomes = new byte[all.size()];
+        Arrays.fill(outcomes, Outcome.UNAVAILABLE.code());
+        return new Attempt(json, limit, post)
+                .send(all, IntStream.range(0, all.size()).toArray());
     }
 
-    void read(Reply reply) {
-        if (reply.isSuccess()) {
-            outcomes = Json.read(reply.body(), Answer.class)
-                    .codes(parts.stream().mapToInt(Payload::size).sum());
+    private final class Attempt {
+        private final boolean json;
+        private final BodyLimit limit;
+        private final Post post;
+
+        Attempt(boolean json, BodyLimit limit, Post post) {
+            this.json = json;
+            this.limit = limit;
+            this.post = post;
+        }
+
+        /** @param places of these positions in the bundle */
+        Reply send(Payload positions, int[] places) throws InterruptedException {
+            Call call = positions.post(PATH, json);
+            if (places.length > 1 && call.body().length > limit.bytes()) {
+                return sendInHalves(positions, places);
+            }
+            Reply reply = post.ask(call);
+            if (places.length > 1 && reply.status() == Reply.TOO_LARGE) {
+                reply = sendInHalves(positions, places);
+                if (reply.isSuccess()) {
+                    limit.refused(call.body().length);
+                }
+            } else if (reply.isSuccess()) {
+                byte[] codes = Json.read(reply.body(), Answer.class).codes(places.length);
+                for (int i = 0; i < places.length; i++) {
+                    outcomes[places[i]] = codes[i];
+                }
+            }
+            return reply;
+        }
+
+        /** A vehicle's positions stay together, since a server chooses among those of one request. */
+        private Reply sendInHalves(Payload positions, int[] places) throws InterruptedException {
+            int size = places.length;
+            long[] vehicles = IntStream.range(0, size)
+                    .mapToLong(positions::vehicle)
+                    .distinct()
+                    .sorted()
+                    .toArray();
+            IntPredicate isInFirst = vehicles.length == 1
+                    ? i -> i < size / 2
+                    : i -> positions.vehicle(i) < vehicles[vehicles.length / 2];
+            Reply first = sendThose(isInFirst, positions, places);
+            if (!first.isSuccess()) {
+                return first;
+            }
+            Reply second = sendThose(isInFirst.negate(), positions, places);
+            // What the second half lacks stays open, unless its refusal is final.
+            Reply both = second.isSuccess() || second.isWorthRepeating() ? first : second.hidingOutcome();
+            return second.hidesOutcome() ? both.hidingOutcome() : both;
+        }
+
+        private Reply sendThose(IntPredicate test, Payload positions, int[] places) throws InterruptedException {
+            int[] indexes = IntStream.range(0, places.length).filter(test).toArray();
+            return send(
+                    positions.select(indexes),
+                    Arrays.stream(indexes).map(i -> places[i]).toArray());
         }
     }
 
-    /** Gives each batch its part of the reply, which has been read. */
+    /** Gives each batch its part of the reply. */
     void learn(Reply reply) {
         int from = 0;
         for (int i = 0; i < batches.size(); i++) {

@@ -70,6 +70,7 @@ final class Outbox {
     /** Batches in a thread's hands cannot give way to new ones, so only one thread waits for turns with some. */
     private final Lock nextInTurn = new ReentrantLock();
 
+    private final BodyLimit bodyLimit = new BodyLimit();
     private final Closes closes = new Closes();
     private final Hedges hedges = new Hedges(System::nanoTime);
 
@@ -151,6 +152,15 @@ final class Outbox {
             case NEAR -> false;
             case FAR -> underWay >= BUSY_REQUESTS;
         };
+    }
+
+    private Reply ask(Call call, Backoff backoff) throws InterruptedException {
+        long sentNanos = System.nanoTime();
+        boolean mayRepeat = !router.options.giveUpAfter().isZero();
+        Reply reply = router.ask(
+                call, backoff, mayRepeat ? hedges.of(call, closes.lastNanos(call.tick())) : Hedges.Hedge.NONE);
+        reply.closesInMillis().ifPresent(millis -> closes.learn(call.tick(), sentNanos, Duration.ofMillis(millis)));
+        return reply;
     }
 
     private interface Stage {
@@ -253,13 +263,7 @@ final class Outbox {
                 }
                 backoff = bundle.backoff();
                 boolean seemedClosed = tick <= closed.get();
-                long sentNanos = System.nanoTime();
-                Call call = bundle.call(router.options.json());
-                boolean mayRepeat = !router.options.giveUpAfter().isZero();
-                reply = router.ask(
-                        call, backoff, mayRepeat ? hedges.of(call, closes.lastNanos(tick)) : Hedges.Hedge.NONE);
-                reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
-                bundle.read(reply);
+                reply = bundle.send(router.options.json(), bodyLimit, call -> ask(call, backoff));
                 if (bundle.foundClosed(reply)) {
                     closed.accumulateAndGet(tick, Math::max);
                 } else if (seemedClosed && reply.closesInMillis().orElse(0) > 0) {

@@ -24,6 +24,8 @@ sealed interface Payload {
 
     int size();
 
+    long vehicle(int index);
+
     /** The memory that it holds, counted in positions without a name. */
     int weight();
 
@@ -63,6 +65,11 @@ sealed interface Payload {
         @Override
         public int size() {
             return batch.size();
+        }
+
+        @Override
+        public long vehicle(int index) {
+            return batch.vehicles()[index];
         }
 
         @Override
@@ -109,6 +116,11 @@ sealed interface Payload {
         @Override
         public int size() {
             return fixes.size();
+        }
+
+        @Override
+        public long vehicle(int index) {
+            return fixes.get(index).vehicle();
         }
 
         @Override

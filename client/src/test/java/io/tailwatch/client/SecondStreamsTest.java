@@ -139,7 +139,7 @@ class SecondStreamsTest {
                 TailwatchClient client = client(options(one, other).withPatience(Duration.ofHours(1)))) {
             List<Subscription> feeds = overdueFeeds(client);
             await(() -> one.requests() + other.requests() > FEEDS);
-            Thread.sleep(500); // Gives any rival too many the time to show.
+            await(() -> millis.incrementAndGet() > 2400); // Gives any rival too many the time to show.
 
             assertThat(one.requests() + other.requests()).isLessThanOrEqualTo(FEEDS + 2 * Rivals.AT_FIRST);
             released.countDown();
@@ -153,13 +153,14 @@ class SecondStreamsTest {
                 FakeServer healthy = new FakeServer((number, exchange) -> {
                     for (long tick = from(exchange); tick <= 2; tick++) {
                         long next = tick;
-                        await(() -> next < 2 || millis.get() == 2200);
+                        await(() -> next < 2 || millis.get() >= 2200);
                         write(exchange, event(tick, 2000 + 100 * tick, false));
                     }
                 });
                 TailwatchClient client = client(options(cutOff, healthy).withPatience(Duration.ofHours(1)))) {
-            overdueFeeds(client).forEach(feed -> feed.done().join());
-            assertThat(events).hasValue(3 * FEEDS);
+            List<Subscription> feeds = overdueFeeds(client);
+            await(() -> millis.incrementAndGet() > 0 && events.get() == 3 * FEEDS);
+            assertThat(feeds).allSatisfy(feed -> assertThat(feed.done()).succeedsWithin(Duration.ofSeconds(30)));
         }
     }
 

@@ -39,7 +39,7 @@ class ShardStreamTest {
     }
 
     private static byte[] empty(long tick) {
-        return ShardTickCodec.encode(tick, 0, (index, out) -> {});
+        return ShardTickCodec.encode(tick, 0, (index, out) -> {}, ShardTick.Mark.WHOLE);
     }
 
     /** Each stream ends in good order after one tick, as a proxy ends one whose server has died. */
