@@ -297,10 +297,13 @@ class SubscriptionTest {
 
     /** A refusal may look like any failure, when the time ends before every server has been asked. */
     @ParameterizedTest
-    @CsvSource({"401, 600", "401, 0", "503, 0"})
-    void aRefusedTokenIsNotKept(int status, int secondsToGiveUp) throws IOException, InterruptedException {
+    @CsvSource({"401, 600, 401, 1", "401, 0, 401, 1", "503, 0, 503, 1", "503, 5, 503|did not answer, 2"})
+    void aRefusedTokenIsNotKept(int status, int secondsToGiveUp, String message, int leastRefusals)
+            throws IOException, InterruptedException {
+        AtomicInteger refusals = new AtomicInteger();
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (!"Bearer good".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+                        refusals.incrementAndGet();
                         FakeServer.reply(exchange, status, "{}");
                     } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
                         write(exchange, event(from(exchange), 2000, false));
@@ -317,7 +320,8 @@ class SubscriptionTest {
             client.subscribeToFeed("f", 0, 1, (event, received) -> heard.countDown());
             heard.await();
 
-            assertThatCode(() -> client.useToken("bad")).hasMessageContaining(Integer.toString(status));
+            assertThatCode(() -> client.useToken("bad")).hasMessageFindingMatch(message);
+            assertThat(refusals).hasValueGreaterThanOrEqualTo(leastRefusals);
             assertThat(client.status().asInt()).isEqualTo(7);
         }
     }

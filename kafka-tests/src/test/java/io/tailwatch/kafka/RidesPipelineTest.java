@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of rides' records, and the source's transactions, with a real broker, worker and cluster. */
 @Timeout(300)
@@ -97,7 +96,6 @@ final class RidesPipelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/kafka/kafka-transaction-expired.md", withExceptions = AssertionError.class)
     void aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction() throws Exception {
         try (Topic before = kafka.read("away")) {
             kafka.connect(
@@ -111,9 +109,9 @@ final class RidesPipelineTest {
             kafka.deleteTopic("away");
             kafka.await("the abort", () -> kafka.transactionOf("away").state() == TransactionState.COMPLETE_ABORT);
             try (Topic after = kafka.read("away")) {
-                kafka.await("the return", () -> !after.soFar().isEmpty() || kafka.hasFailed("away"));
+                kafka.await("the return", () -> !after.soFar().isEmpty());
             }
-            assertThat(kafka.hasFailed("away")).as("the task has failed").isFalse();
+            kafka.awaitState("away", "RUNNING");
         } finally {
             kafka.order("DELETE", "/connectors/away", "");
         }

@@ -18,6 +18,10 @@ record Position(
         @Nullable Fix coordinates,
         int edge,
         int offsetDm) {
+    String id() {
+        return name == null ? Long.toString(vehicle) : name;
+    }
+
     /** What it means if a server calls this invalid. */
     String whyInvalid() {
         return name == null ? whyOffTheMap() : whyOffTheMap() + ", or another device's name has the same hash";

@@ -34,6 +34,9 @@ final class ReplayBacklog {
     private static final int MOST_HELD_TO_BEGIN = Shipments.MOST_SET_ASIDE / 4;
     private static final int MOST_HELD_TO_GO_ON = Shipments.MOST_SET_ASIDE * 3 / 4;
 
+    /** Many may be held for ever, while the oldest that are owed could have their outcomes. */
+    private static final int MOST_TICKS_WITHOUT_ROOM = 4;
+
     private static final class Place {
         final OffsetSet owed = new OffsetSet();
 
@@ -64,6 +67,11 @@ final class ReplayBacklog {
 
     /** A trip is timed from its first record, since a seek in a quiet topic waits for the fetch that is under way. */
     private long tripBeganMillis = Long.MAX_VALUE;
+
+    /** When there was last room for a trip, or one began without. */
+    private long roomMillis = Long.MAX_VALUE;
+
+    private boolean tripIgnoresRoom;
 
     ReplayBacklog(ObjLongConsumer<TopicPartition> seek, OutcomeTally tally) {
         this.seek = seek;
@@ -162,22 +170,27 @@ final class ReplayBacklog {
     /**
      * Begins or ends a trip, if it is time.
      *
-     * @param held the records that are set aside or wait to be dead letters. While they are many, more would only be let go again.
+     * @param held the records that are set aside or wait to be dead letters. While they are many, most would only be let go again.
      * @param hasSpareTime whether the task keeps up with the present
      */
     void steer(Schedule schedule, long nowMillis, int held, boolean hasSpareTime) {
         blurIfLarge();
         long closed = schedule.lastClosedAt(nowMillis);
+        boolean hasRoom = held <= MOST_HELD_TO_BEGIN;
+        roomMillis = hasRoom ? nowMillis : Math.min(roomMillis, nowMillis);
         // A trip that has had no record may never get one, so it holds up no other.
         boolean begins = hasSpareTime
-                && held <= MOST_HELD_TO_BEGIN
+                && (hasRoom || nowMillis - roomMillis >= MOST_TICKS_WITHOUT_ROOM * schedule.tickMillis())
                 && nowMillis - schedule.closeMillis(closed) <= BEGINS_WITHIN_TICKS * schedule.tickMillis()
                 && (tripBeganMillis == Long.MAX_VALUE
                         || places.values().stream().noneMatch(place -> place.onTrip));
         if (begins) {
             tripBeganMillis = Long.MAX_VALUE;
+            roomMillis = nowMillis;
+            tripIgnoresRoom = !hasRoom;
         }
-        boolean ends = held > MOST_HELD_TO_GO_ON || nowMillis - tripBeganMillis > LASTS_TICKS * schedule.tickMillis();
+        boolean ends = (held > MOST_HELD_TO_GO_ON && !tripIgnoresRoom)
+                || nowMillis - tripBeganMillis > LASTS_TICKS * schedule.tickMillis();
         places.forEach((partition, place) -> {
             if (begins && !place.onTrip && place.nextDebt(0) < place.present) {
                 seek(partition, place, place.nextDebt(0), true);

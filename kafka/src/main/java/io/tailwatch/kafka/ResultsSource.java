@@ -1,5 +1,7 @@
 package io.tailwatch.kafka;
 
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
@@ -7,13 +9,22 @@ import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the results of a feed's rides to a topic. */
 public final class ResultsSource extends SourceConnector {
     static final String TOPIC = "tailwatch.results.topic";
     static final String ONLY_CHANGES = "tailwatch.only.changes";
 
-    private Map<String, String> given = Map.of();
+    /** Connect starts a task anew when its settings change, even one that has failed. */
+    private static final String RESTARTED = "tailwatch.restarted";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ResultsSource.class);
+
+    private volatile Map<String, String> given = Map.of();
+    private @Nullable AbortedTransactions aborts;
 
     static ConfigDef definition() {
         return Settings.withFeed(Settings.definition(/* needsBrokers= */ false))
@@ -55,6 +66,16 @@ public final class ResultsSource extends SourceConnector {
     @Override
     public void start(Map<String, String> settings) {
         given = settings;
+        Settings read = new Settings(definition(), settings);
+        aborts = read.getList(Settings.BROKERS).isEmpty() ? null : new AbortedTransactions(read, this::restartTask);
+    }
+
+    private void restartTask() {
+        LOG.warn("The brokers have aborted the source's transaction, so its task starts again");
+        Map<String, String> changed = new HashMap<>(given);
+        changed.put(RESTARTED, Instant.now().toString());
+        given = changed;
+        context().requestTaskReconfiguration();
     }
 
     @Override
@@ -69,7 +90,11 @@ public final class ResultsSource extends SourceConnector {
     }
 
     @Override
-    public void stop() {}
+    public void stop() {
+        if (aborts != null) {
+            aborts.close();
+        }
+    }
 
     @Override
     public String version() {

@@ -55,6 +55,11 @@ final class Shipments {
     /** Between the repeats of a batch that a proxy has turned away. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
 
+    /** The cluster has this long to answer for a shared id's position, which may also be invalid. */
+    private static final long SHARED_ID_MILLIS = 250;
+
+    private static final long LONG_WAIT_MILLIS = 30_000;
+
     enum Origin {
         NEW,
         /** New too, but no task could have saved it. */
@@ -84,6 +89,8 @@ final class Shipments {
     private final long holdMillis;
     private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
     private final Outage outage = new Outage("Tailwatch to take positions");
+    private final Outage longWait = new Outage("the outcomes of positions that hold back their offsets");
+    private final SharedIds sharedIds = new SharedIds();
     private final List<Sent> sent = new ArrayList<>();
     private final List<Sent> setAside = new ArrayList<>();
     private long setAsideBefore;
@@ -92,6 +99,7 @@ final class Shipments {
     private long silentSinceMillis = Long.MAX_VALUE;
     private boolean inOutage;
     private long timelySurplus;
+    private long sharedIdsSettledMillis;
 
     /** What the cluster has said since the last sending. */
     private long newestExpiredTick = Long.MIN_VALUE;
@@ -211,7 +219,33 @@ final class Shipments {
                     .formatted(sizeOf(sent), (nowMillis - silentSinceMillis) / 1000));
         }
         setAside.forEach(batch -> batch.settle(nowMillis));
+        settleSharedIds(nowMillis);
         dropSettled();
+        if (!inOutage && !setAside.isEmpty() && nowMillis - setAside.get(0).firstSentMillis > LONG_WAIT_MILLIS) {
+            Sent oldest = setAside.get(0);
+            longWait.note("device %s has none for tick %d. Its shard may be away, or many devices may share its id"
+                    .formatted(oldest.open.get(0).id(), oldest.kind.tick));
+        }
+    }
+
+    private void settleSharedIds(long nowMillis) {
+        if (!sharedIds.isEmpty() && Math.abs(nowMillis - sharedIdsSettledMillis) >= SHARED_ID_MILLIS) {
+            sharedIdsSettledMillis = nowMillis;
+            batches()
+                    .filter(batch -> nowMillis - batch.firstSentMillis >= SHARED_ID_MILLIS)
+                    .forEach(batch -> batch.drop(position -> settleUnasked(batch.kind.tick, position)));
+        }
+        sharedIds.forgetQuiet(nowMillis);
+    }
+
+    private boolean settleUnasked(long tick, Position position) {
+        Outcome outcome = sharedIds.outcomeOf(tick, position);
+        if (outcome == Outcome.ACCEPTED) {
+            tally.count("saved", 1);
+        } else if (outcome != null) {
+            refuse(position, outcome);
+        }
+        return outcome != null;
     }
 
     private void dropSettled() {
@@ -232,7 +266,7 @@ final class Shipments {
                         && batch.kind.tick > schedule.tickAt(nowMillis + longest))
                 .forEach(batch -> {
                     batch.open.forEach(position -> refuse(position, Outcome.UNKNOWN));
-                    batch.drop(record -> true);
+                    batch.drop(position -> true);
                 });
         dropSettled();
     }
@@ -242,7 +276,7 @@ final class Shipments {
         waiting.values().removeIf(List::isEmpty);
         waitingCount = waiting.values().stream().mapToInt(List::size).sum();
         putOffCount = Math.min(putOffCount, waitingCount);
-        batches().forEach(batch -> batch.drop(isGone));
+        batches().forEach(batch -> batch.drop(position -> isGone.test(position.record())));
         dropSettled();
     }
 
@@ -294,6 +328,9 @@ final class Shipments {
     }
 
     private void refuse(Position position, Outcome outcome) {
+        if (outcome == Outcome.CONFLICT) {
+            sharedIds.conflicted(position);
+        }
         String detail = switch (outcome) {
             case INVALID -> position.whyInvalid();
             case EARLY -> "its time is over two ticks ahead of the cluster's";
@@ -373,9 +410,9 @@ final class Shipments {
             last = send(kind, open, soFar::set);
         }
 
-        void drop(Predicate<SinkRecord> isGone) {
+        void drop(Predicate<Position> isGone) {
             int[] kept = IntStream.range(0, open.size())
-                    .filter(i -> !isGone.test(open.get(i).record()))
+                    .filter(i -> !isGone.test(open.get(i)))
                     .toArray();
             open = Arrays.stream(kept).mapToObj(open::get).toList();
             indexes = Arrays.stream(kept).map(i -> indexes[i]).toArray();
@@ -396,7 +433,7 @@ final class Shipments {
             if (Outage.isBadRequest(failure)) {
                 open.forEach(position -> tally.refuse(
                         position.record(), Outcome.INVALID.reason(), String.valueOf(failure.getMessage())));
-                drop(record -> true);
+                drop(position -> true);
                 return true;
             }
             outage.outwait(failure);
@@ -416,6 +453,7 @@ final class Shipments {
                 late += outcome == Outcome.LATE ? 1 : 0;
                 if (outcome == Outcome.ACCEPTED) {
                     accepted++;
+                    sharedIds.accepted(kind.tick, open.get(i));
                 } else if (outcome != Outcome.UNAVAILABLE && outcome != Outcome.UNKNOWN) {
                     hearRefusal(open.get(i), outcome);
                 } else if (done) {

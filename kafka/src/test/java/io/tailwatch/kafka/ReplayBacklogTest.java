@@ -86,6 +86,18 @@ class ReplayBacklogTest {
     }
 
     @Test
+    void oneBeginsNowAndThenHoweverManyAreHeld() {
+        readTenAndOwe(2, 3);
+        for (long millis = 1000; millis <= 5000; millis += 1000) {
+            assertThat(next).isEqualTo(10);
+            replayBacklog.steer(SCHEDULE, millis, Shipments.MOST_SET_ASIDE, true);
+        }
+        assertThat(read(5000)).isEqualTo(Kind.OWED);
+        replayBacklog.steer(SCHEDULE, 5100, Shipments.MOST_SET_ASIDE, true);
+        assertThat(read(5100)).isEqualTo(Kind.OWED);
+    }
+
+    @Test
     void aRecordThatKafkaHasDroppedIsCountedAndHoldsNothingBack() {
         readTenAndOwe(2, 3, 5);
         replayBacklog.steer(SCHEDULE, 1000, 0, true);

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
@@ -226,18 +229,58 @@ class ShipmentsTest {
         }
     }
 
+    /** The cluster tells the first tick's conflicts, and withholds the second's. */
+    @Test
+    @Timeout(60)
+    void theOutcomesOfAnIdThatManyDevicesShareFollowFromItsSavedPosition() throws Exception {
+        AtomicBoolean hasSavedTheSecond = new AtomicBoolean();
+        HttpServer server = serve((batch, index) -> {
+            if (batch.tick() == 0) {
+                return index == 0 ? Outcome.ACCEPTED : Outcome.CONFLICT;
+            }
+            return hasSavedTheSecond.getAndSet(true) ? Outcome.UNAVAILABLE : Outcome.ACCEPTED;
+        });
+        Settings settings = settingsFor(server.getAddress().getPort());
+        try (TailwatchClient client = settings.newClient();
+                OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+            Shipments shipments = new Shipments(client, tally, null);
+            int devices = 2 * SharedIds.LEAST_CONFLICTS;
+            for (long tick = 0; tick < 2; tick++) {
+                for (int device = 0; device <= devices; device++) {
+                    var position = new Position(Records.of("{}"), null, 7, 0, null, 3, device % devices);
+                    shipments.add(tick, position, Origin.NEW);
+                }
+                shipments.send(Schedule.WALL, 0);
+                while (shipments.unsettled().findAny().isPresent()) {
+                    Thread.sleep(10);
+                    shipments.settle(1000 * (tick + 1), -1);
+                    shipments.settle(1000 * (tick + 1) + 500, -1);
+                }
+            }
+            // The second tick has its saved position twice.
+            assertThat(tally.of("saved")).isEqualTo(3);
+            assertThat(tally.of("conflict")).isEqualTo(2L * devices - 1);
+        } finally {
+            server.stop(0);
+        }
+    }
+
     private static Settings settingsFor(int port) {
         return Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + port));
     }
 
     private static HttpServer serveAllButOddVehiclesWhile(AtomicBoolean leaderless) throws IOException {
+        return serve((batch, index) ->
+                leaderless.get() && batch.vehicles()[index] % 2 == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED);
+    }
+
+    private static HttpServer serve(BiFunction<PositionBatch, Integer, Outcome> judge) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/v1/positions", exchange -> {
-            boolean refuses = leaderless.get();
-            String outcomes = LongStream.of(
-                            PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes())
-                                    .vehicles())
-                    .mapToObj(vehicle -> refuses && vehicle % 2 == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED)
+            PositionBatch batch =
+                    PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
+            String outcomes = IntStream.range(0, batch.size())
+                    .mapToObj(index -> judge.apply(batch, index))
                     .map(outcome -> Byte.toString(outcome.code()))
                     .collect(Collectors.joining());
             byte[] reply = Json.write(Map.of("outcomes", outcomes));

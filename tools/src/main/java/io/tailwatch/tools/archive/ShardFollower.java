@@ -124,6 +124,8 @@ final class ShardFollower {
 
     private void await(LogDescription log, long awayThrough) throws IOException {
         Run hole = new Run(hasBegun ? next : Math.clamp(log.oldestTick(), next, awayThrough), awayThrough);
+        // The next run goes on after the hole, so the ticks before it must outlast a power cut.
+        present.files.close();
         awaited.add(hole);
         report.say("Shard %d is away for %s. The archive goes on, and asks again".formatted(shard, hole));
         hasBegun = true;
