@@ -1,0 +1,13 @@
+# One id that many phones shared froze the positions sink's offsets
+
+Status: fixed.
+
+Found by an independent check by a model that wrote none of the product. With 1,000 phones that reported as "unknown", the offset was 360 s behind after 360 s, and nothing was logged.
+
+**Cause.** The cluster tells 20 conflicts a second for one id, and has the rest sent again. The sink let go of those beyond 100,000, and would read them again only while it held under 25,000, which was never.
+
+**Fix.** `SharedIds` notes what was saved for an id that has had 100 conflicts in 10 s, and the sink settles that id's other positions by it. A trip back begins every four ticks however many records are held, which covers an id that is spread over tasks. A position that has waited for 30 s is logged, with its device.
+
+**Cost.** The ticks before an id is known to be shared may hold the offset back once, until they leave the log. In a long outage of a shard, trips take a sixteenth of a task's time.
+
+**Test.** `ShipmentsTest.theOutcomesOfAnIdThatManyDevicesShareFollowFromItsSavedPosition` and `ReplayBacklogTest.oneBeginsNowAndThenHoweverManyAreHeld`.
