@@ -3,7 +3,6 @@ package io.tailwatch.client;
 import static io.tailwatch.client.FakeCluster.await;
 import static io.tailwatch.client.FakeServer.options;
 import static io.tailwatch.client.SubscriptionTest.event;
-import static io.tailwatch.client.SubscriptionTest.from;
 import static io.tailwatch.client.SubscriptionTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,7 +113,7 @@ class SecondStreamsTest {
     /** Tick 2 is overdue at 2,150 ms. */
     private static FakeServer withholdingTick2(CountDownLatch released) throws IOException {
         return new FakeServer((number, exchange) -> {
-            for (long tick = from(exchange); tick < 2; tick++) {
+            for (long tick = SubscriptionTest.from(exchange); tick < 2; tick++) {
                 write(exchange, event(tick, 2000 + 100 * tick, false));
             }
             released.await();
@@ -151,7 +150,7 @@ class SecondStreamsTest {
     void allFeedsLeaveAServerThatIsCutOff() throws Exception {
         try (FakeServer cutOff = withholdingTick2(new CountDownLatch(1));
                 FakeServer healthy = new FakeServer((number, exchange) -> {
-                    for (long tick = from(exchange); tick <= 2; tick++) {
+                    for (long tick = SubscriptionTest.from(exchange); tick <= 2; tick++) {
                         long next = tick;
                         await(() -> next < 2 || millis.get() >= 2200);
                         write(exchange, event(tick, 2000 + 100 * tick, false));
