@@ -83,6 +83,9 @@ final class ClusterTime implements InstantSource, AutoCloseable {
                     believed.add(read(status));
                 }
             } catch (ClientException | UncheckedIOException e) {
+                if (reading == null && Outage.isOfCredentials(e)) {
+                    throw e;
+                }
                 outage.outwait(e);
             }
         }

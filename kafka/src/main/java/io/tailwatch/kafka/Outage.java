@@ -14,8 +14,8 @@ final class Outage {
     private static final Logger LOG = LoggerFactory.getLogger(Outage.class);
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
 
-    /** A refused token, a proxy's limit on bodies, and a certificate that is not trusted. */
-    private static final Set<Integer> FINAL_STATUSES = Set.of(401, 403, 413, 495);
+    /** A refused token, and a certificate that is not trusted. */
+    private static final Set<Integer> STATUSES_OF_CREDENTIALS = Set.of(401, 403, 495);
 
     private final String awaited;
     private long loggedNanos = System.nanoTime() - LOG_PERIOD.toNanos();
@@ -35,12 +35,18 @@ final class Outage {
                 && String.valueOf(refusal.getMessage()).contains("{\"error\":");
     }
 
+    /** Such a failure is a wrong setting if the task has never had an answer. Later it is a change at the servers, which can be undone. */
+    static boolean isOfCredentials(Throwable failure) {
+        return failure instanceof ClientException refusal && STATUSES_OF_CREDENTIALS.contains(refusal.status());
+    }
+
     /** Throws only if no wait can mend it, since Connect restarts no task that has failed. */
     void outwait(Throwable failure) {
         if (failure instanceof Error
                 || failure instanceof AuthenticationException
                 || failure instanceof AuthorizationException
-                || (failure instanceof ClientException refusal && FINAL_STATUSES.contains(refusal.status()))) {
+                || isFromTheApi(failure, 403)
+                || isFromTheApi(failure, 413)) {
             throw new ConnectException(failure.getMessage(), failure);
         }
         note(failure.toString());

@@ -205,7 +205,7 @@ final class Shipments {
         return maxAge == null ? fix : fix.madeAt(position.millis());
     }
 
-    /** Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing. */
+    /** Takes in the outcomes that have come. Throws if the token lacks the right, which settles nothing. */
     void settle(long nowMillis, long lastClosedTick) {
         // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
         boolean heard = sent.removeIf(batch -> batch.settle(nowMillis) && setAside.add(batch));

@@ -488,8 +488,12 @@ class RidesIntakeTest {
     @Test
     void aRefusedTokenFailsTheTask() {
         cluster.proxy = method -> 401;
-        write(1, "start", now, "");
-        assertThatThrownBy(worker::drain).isInstanceOf(ConnectException.class).hasMessageContaining("401");
+        try (StubWorker refused = new StubWorker(1, context -> new RidesIntake(settings, context, state))) {
+            refused.write(0, now, "start1", "{'ride':1,'event':'start','rider':5}");
+            assertThatThrownBy(refused::drain)
+                    .isInstanceOf(ConnectException.class)
+                    .hasMessageContaining("401");
+        }
     }
 
     @Test

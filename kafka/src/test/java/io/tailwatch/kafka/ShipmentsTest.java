@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShipmentsTest {
     @Test
@@ -225,6 +226,28 @@ class ShipmentsTest {
                 }
                 assertThat(shipments.unsettled().count()).isLessThanOrEqualTo(devices);
                 assertThat(tally.of(outcome) + shipments.unsettled().count()).isEqualTo(5L * devices);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @Timeout(120)
+    @ValueSource(ints = {401, 403, 413})
+    void aRefusalThatTheServersOrAProxyMayTakeBackIsOutwaited(int status) throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            cluster.lastClosedTick = millis -> 9;
+            // Enough for the client to call it final.
+            cluster.proxy = method -> cluster.turnedAway.get() < 20 ? status : 200;
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+                Shipments shipments = new Shipments(client, tally, null);
+                send(shipments, 10);
+                for (long millis = 0; tally.of("saved") == 0; millis += 1000) {
+                    Thread.sleep(10);
+                    shipments.settle(millis, 9);
+                }
+                assertThat(cluster.turnedAway).hasValue(20);
             }
         }
     }
