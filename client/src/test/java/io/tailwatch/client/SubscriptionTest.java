@@ -40,11 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SubscriptionTest {
-    private static long from(HttpExchange exchange) {
+    static long from(HttpExchange exchange) {
         return Long.parseLong(exchange.getRequestURI().getQuery().replaceAll(".*from=", ""));
     }
 
-    private static byte[] event(long tick, long deadlineMillis, boolean json) {
+    static byte[] event(long tick, long deadlineMillis, boolean json) {
         FeedEvent event = new FeedEvent(
                 tick,
                 deadlineMillis,
@@ -56,7 +56,7 @@ class SubscriptionTest {
                 : FeedCodec.frame(event);
     }
 
-    private static void write(HttpExchange exchange, byte[] bytes) throws IOException {
+    static void write(HttpExchange exchange, byte[] bytes) throws IOException {
         if (exchange.getResponseCode() < 0) {
             exchange.sendResponseHeaders(200, 0);
         }
@@ -102,6 +102,32 @@ class SubscriptionTest {
             follow(options(server).withPatience(Duration.ofHours(1)), 3, 5);
         }
         assertThat(named).containsExactly("null", "3", "4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 02", "0, -1"})
+    void aStreamThatWasAgreedToResumesEvenBeforeItsFirstEvent(long fromTick, String id) throws IOException {
+        List<String> named = new CopyOnWriteArrayList<>();
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+            named.add(String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID")));
+            write(exchange, number == 0 ? FeedCodec.keepAlive() : event(from(exchange), 0, false));
+        })) {
+            follow(options(server).withPatience(Duration.ofHours(1)), fromTick, fromTick);
+        }
+        assertThat(named).containsExactly("null", id);
+    }
+
+    @Test
+    void goesRoundAServerOfAnotherCluster() throws IOException {
+        try (FakeServer foreign = new FakeServer((number, exchange) -> {
+                    exchange.getResponseHeaders().add("Tailwatch-Cluster", "other");
+                    reply(exchange, 409, "{}");
+                });
+                FakeServer own = new FakeServer((number, exchange) -> write(exchange, event(0, 0, false)))) {
+            assertThat(follow(options(foreign, own).withCluster("own"), 0, 0)).hasSize(1);
+            assertThatThrownBy(() -> follow(options(foreign).withCluster("own"), 0, 0))
+                    .hasMessageContaining("409");
+        }
     }
 
     /** The second may be lost too, or only slow. */
@@ -271,10 +297,13 @@ class SubscriptionTest {
 
     /** A refusal may look like any failure, when the time ends before every server has been asked. */
     @ParameterizedTest
-    @CsvSource({"401, 600", "401, 0", "503, 0"})
-    void aRefusedTokenIsNotKept(int status, int secondsToGiveUp) throws IOException, InterruptedException {
+    @CsvSource({"401, 600, 401, 1", "401, 0, 401, 1", "503, 0, 503, 1", "503, 5, 503|did not answer, 2"})
+    void aRefusedTokenIsNotKept(int status, int secondsToGiveUp, String message, int leastRefusals)
+            throws IOException, InterruptedException {
+        AtomicInteger refusals = new AtomicInteger();
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (!"Bearer good".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+                        refusals.incrementAndGet();
                         FakeServer.reply(exchange, status, "{}");
                     } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
                         write(exchange, event(from(exchange), 2000, false));
@@ -291,7 +320,8 @@ class SubscriptionTest {
             client.subscribeToFeed("f", 0, 1, (event, received) -> heard.countDown());
             heard.await();
 
-            assertThatCode(() -> client.useToken("bad")).hasMessageContaining(Integer.toString(status));
+            assertThatCode(() -> client.useToken("bad")).hasMessageFindingMatch(message);
+            assertThat(refusals).hasValueGreaterThanOrEqualTo(leastRefusals);
             assertThat(client.status().asInt()).isEqualTo(7);
         }
     }

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -17,14 +18,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShipmentsTest {
     @Test
@@ -226,18 +230,80 @@ class ShipmentsTest {
         }
     }
 
+    @ParameterizedTest
+    @Timeout(120)
+    @ValueSource(ints = {401, 403, 413})
+    void aRefusalThatTheServersOrAProxyMayTakeBackIsOutwaited(int status) throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            cluster.lastClosedTick = millis -> 9;
+            // Enough for the client to call it final.
+            cluster.proxy = method -> cluster.turnedAway.get() < 20 ? status : 200;
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+                Shipments shipments = new Shipments(client, tally, null);
+                send(shipments, 10);
+                for (long millis = 0; tally.of("saved") == 0; millis += 1000) {
+                    Thread.sleep(10);
+                    shipments.settle(millis, 9);
+                }
+                assertThat(cluster.turnedAway).hasValue(20);
+            }
+        }
+    }
+
+    /** The cluster tells the first tick's conflicts, and withholds the second's. */
+    @Test
+    @Timeout(60)
+    void theOutcomesOfAnIdThatManyDevicesShareFollowFromItsSavedPosition() throws Exception {
+        AtomicBoolean hasSavedTheSecond = new AtomicBoolean();
+        HttpServer server = serve((batch, index) -> {
+            if (batch.tick() == 0) {
+                return index == 0 ? Outcome.ACCEPTED : Outcome.CONFLICT;
+            }
+            return hasSavedTheSecond.getAndSet(true) ? Outcome.UNAVAILABLE : Outcome.ACCEPTED;
+        });
+        Settings settings = settingsFor(server.getAddress().getPort());
+        try (TailwatchClient client = settings.newClient();
+                OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+            Shipments shipments = new Shipments(client, tally, null);
+            int devices = 2 * SharedIds.LEAST_CONFLICTS;
+            for (long tick = 0; tick < 2; tick++) {
+                for (int device = 0; device <= devices; device++) {
+                    var position = new Position(Records.of("{}"), null, 7, 0, null, 3, device % devices);
+                    shipments.add(tick, position, Origin.NEW);
+                }
+                shipments.send(Schedule.WALL, 0);
+                while (shipments.unsettled().findAny().isPresent()) {
+                    Thread.sleep(10);
+                    shipments.settle(1000 * (tick + 1), -1);
+                    shipments.settle(1000 * (tick + 1) + 500, -1);
+                }
+            }
+            // The second tick has its saved position twice.
+            assertThat(tally.of("saved")).isEqualTo(3);
+            assertThat(tally.of("conflict")).isEqualTo(2L * devices - 1);
+        } finally {
+            server.stop(0);
+        }
+    }
+
     private static Settings settingsFor(int port) {
         return Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + port));
     }
 
     private static HttpServer serveAllButOddVehiclesWhile(AtomicBoolean leaderless) throws IOException {
+        return serve((batch, index) ->
+                leaderless.get() && batch.vehicles()[index] % 2 == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED);
+    }
+
+    private static HttpServer serve(BiFunction<PositionBatch, Integer, Outcome> judge) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/v1/positions", exchange -> {
-            boolean refuses = leaderless.get();
-            String outcomes = LongStream.of(
-                            PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes())
-                                    .vehicles())
-                    .mapToObj(vehicle -> refuses && vehicle % 2 == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED)
+            PositionBatch batch =
+                    PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
+            String outcomes = IntStream.range(0, batch.size())
+                    .mapToObj(index -> judge.apply(batch, index))
                     .map(outcome -> Byte.toString(outcome.code()))
                     .collect(Collectors.joining());
             byte[] reply = Json.write(Map.of("outcomes", outcomes));

@@ -34,7 +34,7 @@ final class ShardFollower {
     private final long ownFrom;
 
     /** The first tick that is not written, awaited or missed. */
-    private long next;
+    private volatile long next;
 
     /** A new archive misses nothing by starting late. */
     private boolean hasBegun;
@@ -60,6 +60,10 @@ final class ShardFollower {
         next = Math.max(last + 1, origin.wholeFrom());
         ownFrom = origin.firstTick();
         hasBegun = last >= 0 || shared.succeedsAnother();
+    }
+
+    long next() {
+        return next;
     }
 
     List<SeriesWriter> writers() {
@@ -117,6 +121,8 @@ final class ShardFollower {
 
     private void await(LogDescription log, long awayThrough) throws IOException {
         Run hole = new Run(hasBegun ? next : Math.clamp(log.oldestTick(), next, awayThrough), awayThrough);
+        // The next run goes on after the hole, so the ticks before it must outlast a power cut.
+        present.files.close();
         awaited.add(hole);
         report.say("Shard %d is away for %s. The archive goes on, and asks again".formatted(shard, hole));
         hasBegun = true;
