@@ -136,6 +136,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Partly |
 | [first-query](first-query.md) | What may a change with no version reach? | Only its id's first query. Each id has a packed row for an hour. | Yes |
 | [ordered-changes](ordered-changes.md) | How does no redelivery revive a ride? | The id's row keeps the newest `as_of`, and a floor covers what is forgotten | Yes |
+| [second-streams](second-streams.md) | When does a subscription open a second stream? | Not while bytes arrive, and only a few at a time | Yes |
 | [judging-the-last-slice](judging-the-last-slice.md) | When is a large event late? | At its last slice | Yes |
 | [room-for-events](room-for-events.md) | How do events fit the heap, whatever their names? | One room, granted by bytes before anything is made | Yes |
 | [streams-without-a-version](streams-without-a-version.md) | Which query does a stream mean if it names no version? | Its id's first. A restored cluster refuses an older resume, and marks every query as started. | Yes |

@@ -4,6 +4,8 @@ The archive of positions, and `incident`. [The list of areas](../README.md) expl
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [cut-stream-passed-for-its-end](cut-stream-passed-for-its-end.md) | Behind a proxy that speaks HTTP/1.0, a restart stopped shards of the archive for good | fixed |
+| [hole-noted-before-its-ticks-were-synced](hole-noted-before-its-ticks-were-synced.md) | A power cut could lose the ticks before a hole, unreported | fixed |
 | [archive-kept-its-first-certificate](archive-kept-its-first-certificate.md) | The archive served its first certificate until it was restarted | fixed |
 | [archive-paged-after-longer-ticks](archive-paged-after-longer-ticks.md) | A working archive paged as stopped after a restore with longer ticks | fixed |
 | [large-case-could-kill-the-archive](large-case-could-kill-the-archive.md) | A large case could get the archive killed | fixed |

@@ -4,6 +4,12 @@ Sending, subscriptions, repeats and `RideEvidence`. [The list of areas](../READM
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [calls-not-divided-by-bytes](calls-not-divided-by-bytes.md) | `addQueries` and `send` failed with 413 within their limits | fixed |
+| [flowing-event-taken-for-silence](flowing-event-taken-for-silence.md) | The Java client took a large event for silence, and its second streams starved the feed | fixed |
+| [other-clusters-server-ended-streams](other-clusters-server-ended-streams.md) | With `withCluster`, another cluster's address ended subscriptions and exports | fixed |
+| [shard-stream-gave-up-on-a-tick-ahead](shard-stream-gave-up-on-a-tick-ahead.md) | A `ShardStream` failed if its first tick was further ahead than its time for repeats | fixed |
+| [slow-tick-doubled-the-feeds](slow-tick-doubled-the-feeds.md) | In a tick that was slow for all, every Java feed opened a second stream | fixed |
+| [streams-without-an-event-could-not-move](streams-without-an-event-could-not-move.md) | Streams that had had no event were refused the room that was kept for them | fixed |
 | [cancelled-positions-were-repeated](cancelled-positions-were-repeated.md) | `LatestFixes` and `PositionBatcher` repeated cancelled positions | fixed |
 | [invalid-fix-kept-a-valid-one-back](invalid-fix-kept-a-valid-one-back.md) | `LatestFixes` dropped a valid fix for a newer one that was invalid | fixed |
 | [latest-fixes-after-longer-ticks](latest-fixes-after-longer-ticks.md) | After a restore with longer ticks, `LatestFixes` dropped every fix | fixed |
