@@ -61,4 +61,4 @@ A new shard takes positions for its first tick before the last old ones are copi
 - Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none.
 - Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 150 of about 11,500 repeats. Neither is saved.
 - A position without a time, or without `max_age_ms`, is compared with none.
-- What `partial=true` reads from a lost generation's files is replayed from a later start, and may have a fix that was refused.
+- What `partial=true` reads from a lost generation's files, beyond the first 64 MB of its log, is replayed from a later start, and may have a fix that was refused.

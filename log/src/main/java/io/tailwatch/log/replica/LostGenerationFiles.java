@@ -3,8 +3,10 @@ package io.tailwatch.log.replica;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine.Checkpoint;
 import io.tailwatch.consensus.disk.StoredLog;
+import io.tailwatch.log.batch.Entry;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.lease.Generations;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.store.PositionTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,12 +49,24 @@ public final class LostGenerationFiles {
         LEAPT
     }
 
+    /** What earlier reads have learnt of a group's log. */
+    private static final class Learnt {
+        /** By tick: where a replay for that tick or a later one may begin. */
+        final NavigableMap<Long, Checkpoint> shortcuts = new TreeMap<>();
+
+        /** Whether it has names or fix times, by which earlier ticks decide what a later one saves. */
+        boolean looksBack;
+
+        long firstTickTooFar = END;
+    }
+
+    /** A replay of all earlier ticks is made for each that is read, and must end while its reader waits. */
+    private static final long MOST_BYTES_REPLAYED = 64L << 20;
+
     private final Path dataDir;
     private final String cluster;
     private final Supplier<ShardMachine> newMachine;
-
-    /** By group and tick: where a replay for that tick or a later one may begin. */
-    private final Map<Integer, NavigableMap<Long, Checkpoint>> shortcuts = new HashMap<>();
+    private final Map<Integer, Learnt> byGroup = new HashMap<>();
 
     public LostGenerationFiles(Path dataDir, String cluster, Supplier<ShardMachine> newMachine) {
         this.dataDir = dataDir;
@@ -61,19 +75,28 @@ public final class LostGenerationFiles {
     }
 
     public Part read(int group, long fromTick, Generations kept) throws IOException {
-        shortcuts.keySet().removeIf(kept::hasForgotten);
+        byGroup.keySet().removeIf(kept::hasForgotten);
         Optional<StoredLog> log = StoredLog.in(dataDir, cluster, group);
         if (log.isEmpty()) {
             return Part.NONE;
         }
-        // They are kept only after a success, since a leader may have rewritten the log's end.
-        NavigableMap<Long, Checkpoint> starts =
-                shortcuts.containsKey(group) ? shortcuts.remove(group) : new TreeMap<>();
+        // It is kept only after a success, since a leader may have rewritten the log's end.
+        Learnt learnt = byGroup.containsKey(group) ? byGroup.remove(group) : new Learnt();
+        Part part = replay(log.get(), fromTick, learnt, false);
+        if (learnt.looksBack) {
+            Part exact = fromTick < learnt.firstTickTooFar ? replay(log.get(), fromTick, learnt, true) : Part.NONE;
+            part = fromTick < learnt.firstTickTooFar
+                    ? exact
+                    : new Part(part.tick, part.readThrough, Proof.NONE, part.keptFrom, part.batches);
+        }
+        byGroup.put(group, learnt);
+        return part;
+    }
+
+    private Part replay(StoredLog log, long fromTick, Learnt learnt, boolean withEarlierTicks) throws IOException {
         ShardMachine machine = newMachine.get();
         try {
-            Part part = replay(log.get(), machine, fromTick, starts);
-            shortcuts.put(group, starts);
-            return part;
+            return replay(log, machine, fromTick, learnt, withEarlierTicks);
         } catch (OutOfMemoryError e) {
             if (machine.damage().isEmpty()) {
                 throw e;
@@ -85,21 +108,31 @@ public final class LostGenerationFiles {
     }
 
     private static Part replay(
-            StoredLog log, ShardMachine machine, long fromTick, NavigableMap<Long, Checkpoint> starts)
+            StoredLog log, ShardMachine machine, long fromTick, Learnt learnt, boolean withEarlierTicks)
             throws IOException {
+        NavigableMap<Long, Checkpoint> starts = withEarlierTicks ? new TreeMap<>() : learnt.shortcuts;
         Optional<Checkpoint> start = Stream.concat(
                         log.checkpoint().stream(),
                         Stream.ofNullable(starts.floorEntry(fromTick)).map(Map.Entry::getValue))
                 .max(Comparator.comparingLong(Checkpoint::index));
         start.ifPresent(machine::restore);
-        machine.expireBefore(fromTick);
+        if (!withEarlierTicks) {
+            machine.expireBefore(fromTick);
+        }
+        long[] bytes = {0};
         PositionTable table = machine.table();
         long startIndex = start.map(Checkpoint::index).orElse(0L);
         long[] sealedAt = {table.sealed() >= fromTick ? startIndex : Long.MAX_VALUE};
         LogPlace end = log.readAfter(startIndex, (index, entry) -> {
                     var _ = machine.apply(index, ByteBuffer.wrap(entry));
                     sealedAt[0] = table.sealed() >= fromTick ? Math.min(sealedAt[0], index) : sealedAt[0];
-                    return table.firstNotSilent(table.retainedFrom()) > table.sealed();
+                    learnt.looksBack |= looksBack(entry);
+                    bytes[0] += entry.length;
+                    if (withEarlierTicks && bytes[0] > MOST_BYTES_REPLAYED) {
+                        learnt.firstTickTooFar = fromTick;
+                        return false;
+                    }
+                    return table.firstNotSilent(Math.max(fromTick, table.retainedFrom())) > table.sealed();
                 })
                 .end();
         long keptFrom = machine.exportedFrom();
@@ -109,7 +142,7 @@ public final class LostGenerationFiles {
         Optional<Checkpoint> shortcut = machine.checkpoint();
         // The last ticks were never sealed, but their positions may have been acknowledged.
         table.seal(END - 1);
-        long tick = table.firstNotSilent(table.retainedFrom());
+        long tick = table.firstNotSilent(Math.max(fromTick, table.retainedFrom()));
         List<PackedPositions> batches = new ArrayList<>();
         if (tick == fromTick) {
             shortcut.ifPresent(checkpoint -> starts.put(tick, checkpoint));
@@ -122,5 +155,10 @@ public final class LostGenerationFiles {
                                     .withStamps(stamps)));
         }
         return new Part(tick, end, proof, keptFrom, batches);
+    }
+
+    private static boolean looksBack(byte[] entry) {
+        return Entry.read(new ByteReader(entry)).batches().stream()
+                .anyMatch(batch -> batch.hasNames() || batch.hasStamps());
     }
 }

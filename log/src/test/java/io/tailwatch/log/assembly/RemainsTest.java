@@ -8,10 +8,14 @@ import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.transport.links.LocalNetworks;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,6 +104,54 @@ class RemainsTest {
             assertThatThrownBy(() -> log.readTick(0, unproven).join())
                     .hasCauseInstanceOf(PositionLog.AwayException.class);
         }
+    }
+
+    @Test
+    void aTickIsReplayedWithWhatTheEarlierOnesDecided(@TempDir Path folder) {
+        try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {
+            long cab = Names.number("cab");
+            PositionLog saving = cluster.log(0);
+            saveFix(saving, 1, cab, 10, 5000, "cab", Outcome.ACCEPTED.code());
+            cluster.closeTicks(1, 1);
+            saveFix(saving, 20, cab, 11, 4000, null, PositionLog.OLDER_THAN_EARLIER);
+            saveFix(saving, 20, cab, 12, 6000, null, Outcome.ACCEPTED.code());
+            cluster.closeTicks(20, 20);
+            int leader = cluster.leader(0);
+            List.of((leader + 1) % 3, (leader + 2) % 3, leader).forEach(cluster::stop);
+
+            List.of(leader, (leader + 1) % 3).forEach(cluster::start);
+            ShardLine renewed = ShardLine.FIRST.suspending(0, LAST).renewing(0, List.of(), LAST);
+            cluster.server(leader)
+                    .clock()
+                    .grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
+            ShardedLog log = cluster.log(leader);
+            // A server that is slow to answer is left out, and its reader asks again.
+            List<PositionLog.TickPositions> read = new ArrayList<>();
+            LocalNetworks.await(
+                    "the tick",
+                    () -> log.readPart(0, 20)
+                            .handle((part, _) -> part != null && part.points().length > 0 && read.add(part))
+                            .join());
+
+            assertThat(byVehicle(read.getFirst())).isEqualTo(Map.of(cab, 12L));
+            assertThat(read.getFirst().names().name(0)).isEqualTo("cab");
+        }
+    }
+
+    private static void saveFix(
+            PositionLog log, long tick, long vehicle, long point, long millis, String name, byte outcome) {
+        long[] stamps = {Stamp.of(millis, Stamp.Kind.FOR_ITS_TICK)};
+        LocalNetworks.await(
+                "its outcome",
+                () -> log.save(
+                                        PositionLog.TRUSTED,
+                                        tick,
+                                        new long[] {vehicle},
+                                        new long[] {point},
+                                        VehicleNames.of(new String[] {name}),
+                                        stamps)
+                                .join()[0]
+                        == outcome);
     }
 
     /** On the wall clock a tick may close first. */
