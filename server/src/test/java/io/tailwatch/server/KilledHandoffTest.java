@@ -94,7 +94,7 @@ class KilledHandoffTest {
         // The leader's own map may get in first, or the giver may have nothing until the next rotation.
         for (int tries = 1; !(force(other, order(role, victim, other)) && isSeenInHandoff(victim)); tries++) {
             assertThat(tries).as("tries to catch a handoff").isLessThan(MOST_TRIES);
-            // Either may have left the map, for another team or to drain.
+            // Either may have left the map, to drain.
             for (int draws = 0; draws < MOST_DRAWS && !ask(other, "includes " + victim + " " + other); draws++) {
                 victim = random.nextInt(SERVERS);
                 other = anyBut(victim);
@@ -171,6 +171,8 @@ class KilledHandoffTest {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-Xmx512m", "-XX:ActiveProcessorCount=2"));
+        // A second team would give the results that a slow recovery misses.
+        command.add("-Dtailwatch.teams=1");
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), PuppetServer.class.getName()));
         command.addAll(List.of(
                 new ClusterFolder(folder).configFile().toString(),

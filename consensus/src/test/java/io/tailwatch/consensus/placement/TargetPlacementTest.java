@@ -2,6 +2,8 @@ package io.tailwatch.consensus.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.SetLiveness;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -15,6 +17,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TargetPlacementTest {
+    @Test
+    void aSpareServerTakesADeadControlVotersPlaceBeforeAnyShardMoves() {
+        ClusterConfig config = LocalNetworks.config(6, 1, 6, Schedule.MANUAL);
+        var liveness = new SetLiveness(config.members());
+        var placement = new TargetPlacement(config, liveness, Duration.ofSeconds(15));
+        placement.refresh(0);
+        int shard = Groups.of(0, 0);
+        int dead = placement.of(shard).stream()
+                .filter(server -> server != 0 && placement.of(Groups.CONTROL).contains(server))
+                .findFirst()
+                .orElseThrow();
+        liveness.down.add(dead);
+
+        placement.refresh(4_999);
+        assertThat(placement.of(Groups.CONTROL)).contains(dead);
+        placement.refresh(5_000);
+        assertThat(placement.of(Groups.CONTROL)).hasSize(5).doesNotContain(dead);
+        placement.refresh(14_999);
+        assertThat(placement.of(shard)).contains(dead);
+        placement.refresh(15_000);
+        assertThat(placement.of(shard)).hasSize(3).doesNotContain(dead);
+    }
+
     @Test
     void aGroupHasVotersToMoveUntilItIsWhereTheNewestZonesWantIt(@TempDir Path folder) {
         ClusterConfig config = LocalNetworks.config(4, 1, 6, Schedule.MANUAL);

@@ -231,10 +231,10 @@ class DeadVoterTest {
         }
     }
 
+    /** That it does so before any shard moves is in {@code TargetPlacementTest}, on a clock that no pause disturbs. */
     @Test
-    void aSpareServerTakesADeadControlVotersPlaceBeforeAnyShardMoves() {
-        var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(15));
-        try (var cluster = started(new TestCluster(folder, 6, 1, tuning))) {
+    void aSpareServerTakesADeadControlVotersPlace() {
+        try (var cluster = started(new TestCluster(folder, 6, 1, QUICK))) {
             cluster.stop(0);
             awaitVoters(cluster, 1, CONTROL, 1, 2, 3, 4, 5);
             cluster.commit(CONTROL, 1, 10);

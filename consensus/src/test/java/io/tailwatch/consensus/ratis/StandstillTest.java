@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -33,6 +34,9 @@ import org.junit.jupiter.api.parallel.Execution;
 /** Whatever Ratis leaves half done ends, or is reported, and no caller waits for it. */
 class StandstillTest {
     private static final Duration LONG = Duration.ofSeconds(30);
+
+    /** Far shorter than any that could end a lead. */
+    private static final Duration PAUSE = Duration.ofMillis(100);
 
     @TempDir
     Path folder;
@@ -91,11 +95,16 @@ class StandstillTest {
     @Execution(CONCURRENT)
     void everyServerNamesAGroupThatTakesNoEntry() {
         try (var cluster = started(1)) {
-            stallTheLeader(cluster);
+            var lookedAt = new AtomicLong(stallTheLeader(cluster));
+            var paused = new AtomicBoolean();
             await("the report", () -> {
+                boolean hasLeader = cluster.findLeader(SHARD).isPresent();
+                long now = System.nanoTime();
+                paused.compareAndSet(false, now - lookedAt.getAndSet(now) > PAUSE.toNanos());
                 // A pause may end the lead, and a successor leads only once it has committed an entry.
-                if (cluster.findLeader(SHARD).isEmpty()) {
-                    stallTheLeader(cluster);
+                if (!hasLeader) {
+                    assertThat(paused.getAndSet(false)).as("a pause that ended the lead").isTrue();
+                    lookedAt.set(stallTheLeader(cluster));
                 }
                 return IntStream.range(0, 3).allMatch(server -> cluster.reports(server, "shard 0 takes no entry"));
             });
@@ -106,12 +115,15 @@ class StandstillTest {
         }
     }
 
-    private static void stallTheLeader(TestCluster cluster) {
+    /** Gives the time at which it last saw that server lead. */
+    private static long stallTheLeader(TestCluster cluster) {
         cluster.lose((_, _) -> false);
         cluster.commit(SHARD, 1, 8);
+        long nanos = System.nanoTime();
         RatisGroups leader = cluster.get(cluster.leader(SHARD));
         cluster.lose((_, request) -> !entriesIn(request).isEmpty());
         var _ = leader.propose(SHARD, Tally.entry(cluster.acknowledged(SHARD) + 1, 8));
+        return nanos;
     }
 
     @Test

@@ -125,7 +125,8 @@ class TeamRuleTest {
     void teamsMergeWithinSixTicksOnceNoneHasTimeForItsShare() {
         form();
         cluster.progress = _ -> new Progress(cluster.closedTick() + 1, 1, true);
-        run(6, () -> 500);
+        // The least that is too much for the larger team as well.
+        run(6, () -> 300);
         assertOneTeamFor(TeamLimit.TIME);
     }
 
@@ -149,9 +150,9 @@ class TeamRuleTest {
     @Test
     void aWeakTeamIsBorneForAMinute() {
         form();
-        run(50, () -> 180);
+        run(60, () -> 180);
         assertThat(teams()).isEqualTo(TWO);
-        run(18, () -> 180);
+        run(6, () -> 180);
         assertOneTeamFor(TeamLimit.TIME);
     }
 

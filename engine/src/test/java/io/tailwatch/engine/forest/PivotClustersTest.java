@@ -17,24 +17,26 @@ import io.tailwatch.simulator.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A search measures a node's centre only among many thousands of paths, so the bound itself is checked here. */
 class PivotClustersTest {
-    private static final int VEHICLES = 1500;
     private static final int WINDOW = 30;
 
     /** So many are left out of the build, and offered to it later. */
     private static final int LATE = 200;
 
-    @Test
-    void everyEntryReachesEveryPathUnderItAndNoPathIsLost() {
+    /** Only a pivot cluster of several paths has a spare entry, so a sparser fleet has fewer for the late ones. */
+    @ParameterizedTest
+    @CsvSource({"1500, 3", "3000, 2"})
+    void everyEntryReachesEveryPathUnderItAndNoPathIsLost(int vehicles, int adoptsOneIn) {
         RoadGraph graph = CityGenerator.generate(3000, 2);
         RoadIndex roads = RoadIndexes.build(graph);
         // Riders keep their ids.
-        Traffic traffic = new Traffic(graph, Scenario.FLICKER, VEHICLES, VEHICLES, 2);
+        Traffic traffic = new Traffic(graph, Scenario.FLICKER, vehicles, vehicles, 2);
         Seats entries = new Seats(traffic.riders());
-        int[] slots = IntStream.range(0, VEHICLES).toArray();
+        int[] slots = IntStream.range(0, vehicles).toArray();
         PathStore paths = new PathStore(WINDOW);
         PivotClusters pivotClusters = new PivotClusters(roads, paths);
         IntArrayList strays = new IntArrayList();
@@ -42,39 +44,39 @@ class PivotClustersTest {
         int adopted = 0;
         for (int tick = 0; tick < WINDOW + 12; tick++) {
             PositionBatch batch = traffic.next(tick);
-            long[] points = new long[VEHICLES];
-            for (int i = 0; i < VEHICLES; i++) {
+            long[] points = new long[vehicles];
+            for (int i = 0; i < vehicles; i++) {
                 points[entries.of(batch, i)] = graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]);
             }
             load(paths, tick, slots, points);
             if (tick == WINDOW) {
-                pivotClusters.buildClusters(Arrays.copyOf(slots, VEHICLES - LATE), tick + 5, Workers.INLINE);
+                pivotClusters.buildClusters(Arrays.copyOf(slots, vehicles - LATE), tick + 5, Workers.INLINE);
                 pivotClusters.measureUpTo(0.5, strays, Workers.INLINE);
             } else if (tick > WINDOW) {
                 pivotClusters.advance(strays, Workers.INLINE);
                 pivotClusters.measureUpTo(1, strays, Workers.INLINE);
                 if (tick == WINDOW + 3) {
                     adopted = pivotClusters
-                            .adopt(Arrays.copyOfRange(slots, VEHICLES - LATE, VEHICLES), Workers.INLINE)
+                            .adopt(Arrays.copyOfRange(slots, vehicles - LATE, vehicles), Workers.INLINE)
                             .size();
                 }
                 assertThat(checkReaches(pivotClusters, paths, distances) + strays.size())
-                        .isEqualTo(VEHICLES - LATE + adopted);
+                        .isEqualTo(vehicles - LATE + adopted);
             }
         }
         assertThat(pivotClusters.tree.height()).isGreaterThan(2);
-        assertThat(adopted).isGreaterThan(LATE / 4);
-        assertThat(strays.size()).isBetween(1, VEHICLES / 10);
+        assertThat(adopted).isGreaterThan(LATE / adoptsOneIn);
+        assertThat(strays.size()).isBetween(1, vehicles / 10);
     }
 
     private static void load(PathStore paths, int tick, int[] slots, long[] points) {
         paths.moveTo(tick, Workers.INLINE);
-        for (int slot = 0; tick == 0 && slot < VEHICLES; slot++) {
+        for (int slot = 0; tick == 0 && slot < slots.length; slot++) {
             long[] parked = new long[WINDOW];
             Arrays.fill(parked, points[slot]);
             paths.add(new VehiclePath(slot, parked, 0));
         }
-        paths.append(slots, points, tick == 0 ? 0 : VEHICLES);
+        paths.append(slots, points, tick == 0 ? 0 : slots.length);
         paths.endLoad();
     }
 
