@@ -42,16 +42,24 @@ public final class HttpCluster implements OtherCluster {
     private final ClusterReader reader;
     private final List<URI> stored;
     private final Path scratch;
+    private final Duration patience;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile List<URI> described = List.of();
 
     /** Grows with each failure, since the reply may be all queries when only changes were asked for. */
-    private volatile Duration queryPatience = PATIENCE;
+    private volatile Duration queryPatience;
 
     /** @param scratch a folder for long replies */
     public HttpCluster(OtherClusterTrust clusterTrust, List<String> urls, Path scratch) {
+        this(clusterTrust, urls, scratch, PATIENCE);
+    }
+
+    /** @param patience how long a short reply may take */
+    HttpCluster(OtherClusterTrust clusterTrust, List<String> urls, Path scratch, Duration patience) {
         this.clusterTrust = clusterTrust;
         this.scratch = scratch;
+        this.patience = patience;
+        queryPatience = patience;
         reader = new ClusterReader(clusterTrust, RACE);
         stored = urls.stream().map(URI::create).toList();
     }
@@ -59,7 +67,7 @@ public final class HttpCluster implements OtherCluster {
     @Override
     public CompletableFuture<LogDescription> describe() {
         return call(threads, () -> {
-            LogDescription found = reader.describe(servers(), clusterTrust.cluster::equals, PATIENCE);
+            LogDescription found = reader.describe(servers(), clusterTrust.cluster::equals, patience);
             described = found.servers();
             return found;
         });
@@ -69,10 +77,10 @@ public final class HttpCluster implements OtherCluster {
     public CompletableFuture<InputStream> queries(LogDescription cluster, OptionalLong since) {
         String path = "/v1/log/queries" + (since.isPresent() ? "?since=" + since.getAsLong() : "");
         return call(threads, () -> {
-            Duration patience = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
-            queryPatience = patience.compareTo(FOR_ALL_QUERIES) < 0 ? patience.multipliedBy(2) : patience;
-            InputStream file = fetch(cluster, new Request(path, QueryFile.MEDIA_TYPE + ", */*", null, patience));
-            queryPatience = PATIENCE;
+            Duration limit = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
+            queryPatience = limit.compareTo(FOR_ALL_QUERIES) < 0 ? limit.multipliedBy(2) : limit;
+            InputStream file = fetch(cluster, new Request(path, QueryFile.MEDIA_TYPE + ", */*", null, limit));
+            queryPatience = patience;
             return file;
         });
     }
@@ -81,7 +89,7 @@ public final class HttpCluster implements OtherCluster {
     public CompletableFuture<InputStream> edgeIds(LogDescription cluster) {
         return call(threads, () -> {
             try {
-                return fetch(cluster, Request.get(Switch.EDGES_PATH, PATIENCE));
+                return fetch(cluster, Request.get(Switch.EDGES_PATH, patience));
             } catch (ServersFailed failed) {
                 if (failed.plainest() instanceof Exchange.Refused refused && refused.status() == 404) {
                     return InputStream.nullInputStream();
@@ -121,7 +129,7 @@ public final class HttpCluster implements OtherCluster {
     public CompletableFuture<Long> ask(Switch.Claim claim) {
         return call(threads, () -> {
             try {
-                return reader.claim(servers(), claim, PATIENCE);
+                return reader.claim(servers(), claim, patience);
             } catch (ServersFailed failed) {
                 if (failed.plainest() instanceof Exchange.Refused refused && refused.status() == 409) {
                     throw new ChangeException(ChangeException.Kind.CONFLICT, refused.reason());

@@ -32,7 +32,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -136,9 +138,14 @@ class HttpClusterTest {
         request.response().end(Buffer.buffer(Json.write(description(server))));
     }
 
+    /** No pause of this process passes for a server's silence. */
     private HttpCluster reach(KeyFiles own, List<String> given, String... learnt) {
+        return reach(Duration.ofMinutes(1), own, given, learnt);
+    }
+
+    private HttpCluster reach(Duration patience, KeyFiles own, List<String> given, String... learnt) {
         var credentials = new OtherClusterTrust.Credentials(own, () -> tokens, System::currentTimeMillis);
-        return new HttpCluster(new OtherClusterTrust("old", given, credentials), List.of(learnt), folder);
+        return new HttpCluster(new OtherClusterTrust("old", given, credentials), List.of(learnt), folder, patience);
     }
 
     @Test
@@ -189,16 +196,18 @@ class HttpClusterTest {
         String stranger = serve(ofAStranger(), HttpClusterTest::describe);
         try (var hung = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
             List<String> silent = List.of("https://127.0.0.1:" + hung.getLocalPort());
-            try (var old = reach(new KeyFiles(keys), silent)) {
+            try (var old = reach(Duration.ofMillis(200), new KeyFiles(keys), silent)) {
                 assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(Exchange.Silence.class);
             }
-            for (String answers : List.of(refuses, stranger)) {
-                try (var old = reach(new KeyFiles(keys), silent, answers)) {
-                    assertThatThrownBy(old.describe()::get)
-                            .hasMessageContaining(answers)
-                            .cause()
-                            .isNotInstanceOf(Exchange.Silence.class);
-                }
+            // These wait out the silent server, so they run side by side.
+            var patience = Duration.ofSeconds(10);
+            try (var first = reach(patience, new KeyFiles(keys), silent, refuses);
+                    var second = reach(patience, new KeyFiles(keys), silent, stranger)) {
+                Map.of(refuses, first.describe(), stranger, second.describe())
+                        .forEach((answers, description) -> assertThatThrownBy(description::get)
+                                .hasMessageContaining(answers)
+                                .cause()
+                                .isNotInstanceOf(Exchange.Silence.class));
             }
         }
     }
