@@ -60,7 +60,9 @@ class HedgesTest {
             copies += hedges.of(call(tick), CLOSE).claim(server, now.get()) ? 1 : 0;
         }
 
-        assertThat(copies).as("one in 32, and one from the credit that was kept").isEqualTo(80 / 32 + 1);
+        assertThat(copies)
+                .as("one in 32, and one from the credit that was kept")
+                .isEqualTo(80 / 32 + 1);
     }
 
     @Test

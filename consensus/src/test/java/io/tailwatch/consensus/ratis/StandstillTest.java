@@ -103,7 +103,9 @@ class StandstillTest {
                 paused.compareAndSet(false, now - lookedAt.getAndSet(now) > PAUSE.toNanos());
                 // A pause may end the lead, and a successor leads only once it has committed an entry.
                 if (!hasLeader) {
-                    assertThat(paused.getAndSet(false)).as("a pause that ended the lead").isTrue();
+                    assertThat(paused.getAndSet(false))
+                            .as("a pause that ended the lead")
+                            .isTrue();
                     lookedAt.set(stallTheLeader(cluster));
                 }
                 return IntStream.range(0, 3).allMatch(server -> cluster.reports(server, "shard 0 takes no entry"));
