@@ -156,11 +156,10 @@ public final class QueryCopy {
         }
         long before = limit.bytesOf(load);
         theirs.lives().forEach(life -> count(life, 1));
-        QueryLoad all = load.plusBytes(bytesOfRows);
         boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > before;
         boolean rowsGrow =
                 own.lives().isEmpty() && theirs.rows().size() > own.rows().size();
-        if ((queriesGrow && limit.bytesOf(all) > limit.maxBytes()) || (rowsGrow && !limit.hasRoomForRows(all))) {
+        if ((queriesGrow || rowsGrow) && !limit.holdsCopy(load, bytesOfRows)) {
             throw new ChangeException(
                     ChangeException.Kind.TOO_MANY,
                     ("the memory for queries and their results is full after %d of them: raise -Xmx in"

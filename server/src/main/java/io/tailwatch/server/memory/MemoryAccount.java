@@ -31,6 +31,8 @@ public final class MemoryAccount {
             QueryRoom queryRoom,
             double roomShare,
             QueryLimit queries,
+            long queryBytes,
+            QueryLimit copiedQueries,
             Headroom headroom,
             boolean refusing) {}
 
@@ -41,7 +43,12 @@ public final class MemoryAccount {
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
-    private static final int GROWTH_DIVISOR = 20;
+
+    /** A resharding goes on to its cut only while the load could grow by this part. After that it cannot give its room back. */
+    private static final int GROWTH_DIVISOR = 3;
+
+    /** Two clusters never measure quite the same load. */
+    private static final double COPY_SLACK = 33.0 / 32;
 
     static final int USUAL_K = 10;
 
@@ -119,13 +126,11 @@ public final class MemoryAccount {
         layouts = shards;
     }
 
-    /** Whether the load could still grow a little while the log was held in so many more shards as well. */
+    /** Whether the load could still grow well while the log was held in so many more shards as well. */
     public boolean hasRoomForLayout(int shards) {
-        Headroom then = limitsWith
-                .apply(replicas(), List.of(layouts.getFirst(), shards))
-                .headroom();
-        return then.roomForVehicles() > then.vehicles() / GROWTH_DIVISOR
-                && then.roomForQueries() > then.queries() / GROWTH_DIVISOR;
+        Limits then = limitsWith.apply(replicas(), List.of(layouts.getFirst(), shards));
+        return then.headroom.roomForVehicles() > then.headroom.vehicles() / GROWTH_DIVISOR
+                && then.queries.maxBytes() - then.queryBytes > then.queryBytes / GROWTH_DIVISOR;
     }
 
     private int replicas() {
@@ -210,8 +215,14 @@ public final class MemoryAccount {
         long unusedBytes = departed * footprint.regionBytesPerVehicle();
         double forQueries = pool
                 - Math.max(KEPT_FOR_VEHICLES * pool, (double) (withNames * footprint.bytesPerVehicle() - unusedBytes));
-        QueryLimit queryLimit =
-                new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
+        QueryLimit queryLimit = new QueryLimit(
+                (long) Math.max(0, forQueries), footprint.queryCost(), QueryGrant.limitOfRider(footprint, heap));
+        // The owner may have admitted its queries before their riders and names, which are then charged besides.
+        long others = Math.max(0, withNames - queries.standing());
+        double forCopies = COPY_SLACK
+                * Math.min(
+                        (1 - KEPT_FOR_VEHICLES) * pool(heap, footprint),
+                        pool(heap, footprint) - (double) (others * footprint.bytesPerVehicle() - unusedBytes));
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.min(
                 fitting(
@@ -242,6 +253,8 @@ public final class MemoryAccount {
                 grant.room(),
                 footprint.shareThatFits(vehicles, queries, spare - pool(heapBytes, footprint) + pool(heap, footprint)),
                 queryLimit,
+                queryLimit.bytesOf(queries),
+                new QueryLimit((long) Math.max(0, forCopies), footprint.queryCost(), null),
                 new Headroom(
                         vehicles,
                         // For vehicles with names like those that it has.
@@ -294,11 +307,19 @@ public final class MemoryAccount {
         return limits.queries();
     }
 
+    /** For the queries that another cluster has admitted. */
+    public QueryLimit copiedQueryLimit() {
+        return limits.copiedQueries();
+    }
+
     /** The same on every server. A flood's ids hold their room for minutes after it, but the reserve then admits all who come. */
     public List<String> problems() {
+        String remedy = layouts.size() > 1
+                ? "a resharding holds the log twice for some minutes; wait, or add servers"
+                : "add servers, or stop the source of new ids";
         return limits.refusing()
-                ? List.of(
-                        "memory is full, so new vehicles get in only slowly, and those refused cannot be matched: add servers, or stop the source of new ids")
+                ? List.of("memory is full, so new vehicles get in only slowly, and those refused cannot be matched: "
+                        + remedy)
                 : List.of();
     }
 
