@@ -99,3 +99,50 @@ Six tests named one seed each, and all six passed with their fixes switched off.
 | 741335, 741536 | Two new ones in `FoundBugsTest`. They showed in 2 of 30 and 7 of 40 seeds of their faults. |
 | 840163 | `LeaderDirectoryTest.aControlGroupWithTooFewVotersUpExcusesNoReplicaThatIsNotVouchedFor`. No simulation of 160 with quick restarts showed it. |
 | 499 of `SwitchSeedsTest` | The new `DeliveryTest.anEventWithoutQueriesWaitsWhileTheClockMayBeAhead` |
+
+## Since 0.7.0
+
+A model that wrote none of these changes read them, and planted the bugs that they guard.
+
+### Three races
+
+All three changes are right, and none asks less.
+
+| Test | Verdict |
+| --- | --- |
+| `DiskTrustTest` | Stricter. With rollbacks ignored, `OLD_COPY` and `OLD_SNAPSHOT` fail with 100 entries of 600. In the old form both passed. With any two answers taken for proof, all five cases fail. |
+| `TestCluster.snapshot` | As strict. It repeats only the copy, and a ledger that is really gone still fails it. Read. |
+| `ShardedLogTest` | The old form was wrong: a shard with two replicas ready does need the short disk. All its assertions stay. Read. |
+
+Our first two plants were not caught, and were no bugs either. Four guards each stop that loss alone: the disks' counters, a restart's doubt, a replica's own word not counting, and `outlastARollback`. We switched off two, then three, and then all four.
+
+Two more races had only been read, and now wait for the state that they need: `aMajorityWithItsOwnLogs…` for server 2's answer, and `oneShortDiskStopsNothing…` for the third replica.
+Foundings that took over 30 s were seen only with five or more JVMs on four cores. A lane has one, so that limit stays.
+
+### Restored
+
+| Test | Now | The planted bug that fails it |
+| --- | --- | --- |
+| `HedgesTest` | Exactly three copies. Its upper limit had been read from the product. | Twice the budget |
+| `PivotClustersTest` | Half of the late paths again, in a fleet twice as dense, and a third in the old one, where 73 of 200 find a spare entry | Spares only from five members on: 58 are adopted, which a quarter let pass |
+| `TeamRuleTest`, a quick merge | At a load of 300, not 500. At the first form's 250 the larger team keeps up, and by design nothing merges in haste. | One tick more |
+| `TeamRuleTest`, a slow merge | After 60 ticks and by 66, not after 50 and by 68 | Six ticks more. Three more still pass. |
+| `TeamRuleTest`, a wait | Unchanged. Four missed ticks are the product's limit, and another test requires the end after six. | One tick less |
+| `StandstillTest` | A lead may end only after the test has itself stood still for 100 ms | A leader whose replica fails |
+| `DeadVoterTest.aSpareServer…` | The seat moves after 1.3 s of an unbroken majority, not 5. It never checked "before any shard moves", which `TargetPlacementTest` now does to the millisecond. | A seat that moves only with the shards, which the old form let pass |
+| `HttpClusterTest` | Replies have a minute, or 10 s where a silent server must be waited out. Same assertions. | None planted |
+| `KilledHandoffTest`, of real servers | One team. The simulated one has always had one, and so has `FaultsTest`, since two teams take four servers. | None planted |
+
+### Read a second time
+
+| Test | Verdict |
+| --- | --- |
+| `SlownessTest` | As strict. Distances moved to the failure detector, and the cases of a distant server and of a suspend moved with them, to `ZoneDistancesTest`. |
+| `HotspotTallyTest` | Same comparison with every term's sum, and four more cases. The rider is no longer a member, as in the product. The spot of `lowerBoundsAreScoresOnASpot` reaches 40 m from its node, not 400, and still spans the node and a stretch's end. |
+| `PlainSender` | Still one attempt for each request, oldest first, and anything but a 200 is `unknown`. |
+| The replacements of seeds 90209, 621476, 840163 and 499 | Each fails with its fix switched off. |
+| Those of seeds 741335 and 741536 | They guard the simulation's own model, with the faults that those seeds had. Read. |
+| `HandshakeTurnsTest`, `CrowdTest` | Two cases went with the yielding that they tested. "With no rest" had gone too, and is back. |
+| `BacklogRehearsalTest` | It went with its class. |
+| `SlowLeadsTest` | Only gained cases. Excusing a second shard more fails one. |
+| `EventsInPiecesTest`, both `TeamsTest` | Only formatted, or gained cases and assertions. |

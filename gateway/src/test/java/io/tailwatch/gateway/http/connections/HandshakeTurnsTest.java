@@ -86,6 +86,7 @@ class HandshakeTurnsTest {
     private EventExecutor loop() {
         return (EventExecutor) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {EventExecutor.class}, (_, _, arguments) -> {
+                    assertThat(arguments[1]).as("its rest").isEqualTo(0L);
                     planned.add((Runnable) arguments[0]);
                     return null;
                 });
