@@ -29,5 +29,5 @@ The runs are a fifth of the city on five servers of one core, on a busy virtual 
 ## What stands in the way
 
 - The split takes about 13 ticks, in which three or four servers do everything and nothing covers them. One stall of 770 ms then cost half a tick.
-  On servers of one core, pauses of 0.7 and 1.5 s that met a split and a founding cost 0.46 and 3.1 ticks' worth. No test has that yet.
+  On servers of one core, pauses of 0.7 and 1.5 s that met a split and a founding cost 0.46 and 3.1 ticks' worth. `FoundingStallTest`, expected to fail, loses a tick to a pause of 1.5 s.
 - Teams still keep every path twice. A surge of vehicles, where this one was of queries, has not been run.

@@ -10,4 +10,5 @@ The browser tests, `kafka-tests` and `FaultsTest` did not run.
 | `SubscriptionTest.aRefusedTokenIsNotKept` | The last attempt before its 5 s ended could have just 0.4 s. A pause then gave "it did not answer" in place of the status. | A 503 gets one attempt. A 401 gets one, and in a second case as many as make it final. |
 | `DeadVoterTest.aSpareServerTakesADeadControlVotersPlaceBeforeAnyShardMoves` | It failed once. By the code, a seat moves after 5 s with an unbroken majority, and pauses at most 6 s apart may leave no such time. This is not confirmed. | None. If that is the cause, it takes five or more pauses in a row. |
 
-`HttpClusterTest` depends on the product's fixed 2 s for a reply, so a longer pause in a request could fail it. It passed all six runs.
+`HttpClusterTest` depended on the product's fixed 2 s for a reply, so a longer pause in a request could fail it. It passed all six runs.
+It, `DeadVoterTest` and `StandstillTest` [have changed since](loosened-tests.md#restored).

@@ -9,4 +9,7 @@ The server that answered had been paused for 4 s during that tick's matching, an
 
 **Cause.** Not traced. The tick was nearly the oldest that is kept, and its results were made late.
 
-**Test.** None. It has not been reproduced.
+It is not [the long deadline's bug](../results/long-deadline-gave-up-a-tick.md), by reading: that gave up whole ticks, and only before their cutoff.
+The same check saw resumed results that were `incomplete` for want of names, and three of its ids in five were names. Whether these seven had their matches was not recorded.
+
+**Test.** `OldResultsTest` plays those pauses, the switch and the resume in the simulation. It has not reproduced it: all of 24 seeds pass. Its vehicles have no names.
