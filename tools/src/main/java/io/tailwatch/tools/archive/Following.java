@@ -5,8 +5,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Keeps one cluster's tenure in its folder. Its queries and each of its shards go at their own pace. */
@@ -18,16 +18,9 @@ final class Following {
     /**
      * What its shards have in common.
      *
-     * @param through the last tick of the shard that is furthest behind
      * @param succeedsAnother whether the archive has an earlier cluster's ticks, and so misses any that it lacks of this one
      */
-    record Shared(
-            Contact contact,
-            Report report,
-            InstantSource clock,
-            LongConsumer onTick,
-            LongSupplier through,
-            boolean succeedsAnother) {}
+    record Shared(Contact contact, Report report, InstantSource clock, LongConsumer onTick, boolean succeedsAnother) {}
 
     final Contact contact;
     final List<Task> tasks = new ArrayList<>();
@@ -50,8 +43,14 @@ final class Following {
         QueryFollower queries = new QueryFollower(folder, files, heldThrough, contact, report);
         tasks.add(queries::follow);
         writers.add(queries.writer());
-        var shared =
-                new Shared(contact, report, clock, queries::hearOf, this::through, isLater && origin.firstTick() > 0);
+        AtomicLong newest = new AtomicLong(-1);
+        LongConsumer onTick = tick -> {
+            if (newest.getAndAccumulate(tick, Math::max) < tick) {
+                report.advancedTo(tick, through());
+            }
+            queries.hearOf(tick);
+        };
+        var shared = new Shared(contact, report, clock, onTick, isLater && origin.firstTick() > 0);
         for (int shard = 0; shard < origin.shards(); shard++) {
             ShardFollower follower = new ShardFollower(folder, files, shard, heldThrough, shared);
             shards.add(follower);
