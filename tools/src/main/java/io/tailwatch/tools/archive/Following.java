@@ -60,6 +60,7 @@ final class Following {
         }
     }
 
+    /** The last tick of the shard that is furthest behind. */
     private long through() {
         return shards.stream().mapToLong(ShardFollower::next).min().orElseThrow() - 1;
     }
