@@ -20,7 +20,7 @@ The options below were weighed by reasoning. Only the chosen ones were built.
 | A few, and all once one has won | In a slow tick a second stream may win by chance, and release the crowd |
 | **Two for each server and tick, and four more for each that wins** | Chosen. A cut-off server is left by 2, 10, 42 and 170 feeds in four rounds. While no server has the tick, none wins. |
 
-With 24 feeds at two servers that both withhold a tick, 4 second streams open.
+With 24 feeds at two servers that both withhold a tick, at most 4 second streams open, where 24 did.
 Streams that are silent are not limited in this way, since their server may be dead. At most 64 of a client's streams are being opened at once.
 
 ## The run in which nothing was saved for 80 s

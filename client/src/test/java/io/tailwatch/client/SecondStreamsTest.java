@@ -100,8 +100,10 @@ class SecondStreamsTest {
     @Test
     void aServerWhoseEventCrawlsIsLeft() throws IOException {
         try (FakeServer crawling = new FakeServer((number, exchange) -> {
-                    trickle(exchange, false, 40);
-                    Thread.sleep(Long.MAX_VALUE);
+                    for (byte next : trickle(exchange, false, 40)) {
+                        write(exchange, new byte[] {next});
+                        Thread.sleep(1000);
+                    }
                 });
                 FakeServer other = new FakeServer((number, exchange) -> write(exchange, large(false)));
                 TailwatchClient client = client(options(crawling, other))) {
