@@ -8,6 +8,6 @@ Found by an independent check by a model that wrote none of the product. Behind 
 
 **Fix.** An end counts only if the cluster's description says that it has handed over before the next tick. Any other is a break. "Archived through" now names the tick of the shard that is furthest behind. The standby already took every end for a break.
 
-**Cost.** One more request for each shard at a handover. "Archived through" pauses while a shard is away.
+**Cost.** One more request for each shard at a handover.
 
 **Test.** `ShardStreamTest.believesAnEndOnlyOnceTheClusterSaysThatItHasHandedOver`.
