@@ -7,16 +7,13 @@ import io.tailwatch.gateway.http.access.ServerPass;
 import io.tailwatch.gateway.http.access.TokenPass;
 import io.tailwatch.gateway.http.tokens.TokenSource;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
-import io.tailwatch.transport.tls.AuthoritySockets;
 import io.tailwatch.transport.tls.AuthoritySockets.PublicTrust;
 import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -28,18 +25,10 @@ public final class OtherClusterTrust implements ClusterReader.Access {
     public record Credentials(
             @Nullable KeyFiles keys, @Nullable TokenSource tokens, LongSupplier nowMillis) {}
 
-    private record Trust(
-            List<X509Certificate> authorities, @Nullable PublicTrust besides) {
-        AuthoritySockets sockets() {
-            return new AuthoritySockets(authorities, besides);
-        }
-    }
-
     final String cluster;
     final List<URI> given;
 
     private final Credentials own;
-    private final Map<Trust, AuthoritySockets> socketsByTrust = new ConcurrentHashMap<>();
 
     /** As release 0.5.0 does. */
     private volatile boolean knowsOnlyTokens;
@@ -68,7 +57,7 @@ public final class OtherClusterTrust implements ClusterReader.Access {
                             ? secret
                             : TokenPass.issue(secret, cluster, server.toString(), nowMillis()));
         }
-        KeyFiles.Loaded keys = own.keys.loaded();
+        KeyFiles keys = own.keys;
         boolean withToken = knowsOnlyTokens;
         try {
             return call(server, request, keys, withToken);
@@ -86,11 +75,12 @@ public final class OtherClusterTrust implements ClusterReader.Access {
         }
     }
 
-    private Exchange call(URI server, Request request, KeyFiles.Loaded keys, boolean withToken) throws IOException {
+    private Exchange call(URI server, Request request, KeyFiles files, boolean withToken) throws IOException {
+        KeyFiles.Loaded keys = files.loaded();
         return begin(
                 server,
                 request,
-                socketsByTrust.computeIfAbsent(trustedAt(server, keys), Trust::sockets),
+                files.sockets(publicTrustAt(server, keys)),
                 withToken ? secretFor(request) : ServerPass.issue(keys.own(), cluster, nowMillis()));
     }
 
@@ -116,14 +106,11 @@ public final class OtherClusterTrust implements ClusterReader.Access {
     }
 
     /** Release 0.5.0 shows only its public certificate if that names its host. Anyone can get one for a host of their own. */
-    private Trust trustedAt(URI server, KeyFiles.Loaded keys) {
-        return new Trust(
-                keys.authorities(),
-                keys.https()
-                        .filter(_ -> given.contains(server) && server.getHost() != null)
-                        .map(https ->
-                                new PublicTrust(https.chain(), server.getHost().replaceAll("[\\[\\]]", "")))
-                        .orElse(null));
+    private @Nullable PublicTrust publicTrustAt(URI server, KeyFiles.Loaded keys) {
+        return keys.https()
+                .filter(_ -> given.contains(server) && server.getHost() != null)
+                .map(https -> new PublicTrust(https.chain(), server.getHost().replaceAll("[\\[\\]]", "")))
+                .orElse(null);
     }
 
     private @Nullable String secretFor(Request request) {

@@ -40,7 +40,7 @@ final class Callers implements Connection.Listener {
     }
 
     void accept(NetSocket socket) {
-        var _ = new Connection(thread.owner(), socket, hello, founding, this);
+        var _ = links.certificates.admit(socket, () -> new Connection(thread.owner(), socket, hello, founding, this));
     }
 
     void closeAll() {

@@ -27,6 +27,7 @@ final class Links implements NoteLinks {
     final Founding founding;
     final Incarnations incarnations;
     final DivergenceCheck divergenceCheck = new DivergenceCheck();
+    final PeerCertificates certificates = new PeerCertificates();
 
     private final Vertx vertx;
     private final NetClient client;
@@ -153,7 +154,9 @@ final class Links implements NoteLinks {
     }
 
     Future<Connection> dial(SocketAddress target, Hello own, Link link) {
-        return client.connect(target).map(socket -> new Connection(vertx, socket, own, founding, link));
+        return client.connect(target)
+                .compose(
+                        socket -> certificates.admit(socket, () -> new Connection(vertx, socket, own, founding, link)));
     }
 
     Optional<Route> anyResponsive() {

@@ -176,10 +176,11 @@ public final class Network implements Peers, AutoCloseable {
         return Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setPreferNativeTransport(true));
     }
 
-    /** New connections use these keys. Blocks, so not for an event loop. */
+    /** New connections use these keys, and those of a dropped authority close. Blocks, so not for an event loop. */
     public void useKeys(KeyFiles.Loaded keys) {
         await(() -> server.updateSSLOptions(SocketOptions.listeningWith(keys), true)
-                .compose(_ -> client.updateSSLOptions(SocketOptions.diallingWith(keys), true)));
+                .compose(_ -> client.updateSSLOptions(SocketOptions.diallingWith(keys), true))
+                .onSuccess(_ -> links.certificates.trustOnly(keys.authorities())));
     }
 
     public Founding founding() {

@@ -7,7 +7,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocketFactory;
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuthoritySockets extends SSLSocketFactory {
     private final SSLSocketFactory sockets;
+
+    /** The plain sockets, which close without waiting for a reader or a peer. */
+    private final Set<Socket> opened = Collections.newSetFromMap(new WeakHashMap<>());
+
+    private boolean revoked;
 
     /** A public chain, which vouches only for a certificate that names this host. */
     public record PublicTrust(List<X509Certificate> chain, String host) {}
@@ -59,7 +67,25 @@ public final class AuthoritySockets extends SSLSocketFactory {
 
     @Override
     public Socket createSocket(Socket connected, String host, int port, boolean autoClose) throws IOException {
+        synchronized (this) {
+            if (revoked) {
+                throw new IOException("an authority has just been dropped");
+            }
+            opened.add(connected);
+        }
         return sockets.createSocket(connected, CertificateAuthority.SHARED_NAME, port, autoClose);
+    }
+
+    /** Breaks off its connections, and makes no more. */
+    synchronized void revoke() {
+        revoked = true;
+        for (Socket socket : opened) {
+            try {
+                socket.close();
+            } catch (IOException _) {
+                // It is closed all the same.
+            }
+        }
     }
 
     @Override

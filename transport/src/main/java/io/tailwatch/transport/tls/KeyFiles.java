@@ -1,6 +1,7 @@
 package io.tailwatch.transport.tls;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.transport.tls.AuthoritySockets.PublicTrust;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
@@ -13,16 +14,20 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A server's certificates as their files last had them. Files that would cut the server off are not taken up, so they
- * can be replaced in any order. Open connections are never affected.
+ * can be replaced in any order.
  */
 public final class KeyFiles {
     /** A certificate for clients, from an authority that they trust already. The files lie beside {@code ca.pem}. */
@@ -73,10 +78,17 @@ public final class KeyFiles {
         }
     }
 
+    private record Trust(
+            List<X509Certificate> authorities, @Nullable PublicTrust besides) {}
+
     private final Keys keys;
     private final Path httpsCert;
     private final Path httpsKey;
     private final List<Consumer<Loaded>> listeners = new ArrayList<>();
+
+    /** It has its own lock, since this object's is held while the disk is read. */
+    private final Map<Trust, AuthoritySockets> socketsByTrust = new HashMap<>();
+
     private volatile Loaded loaded;
     private volatile List<Summary> summaries;
     private volatile List<String> faults = List.of();
@@ -95,6 +107,24 @@ public final class KeyFiles {
 
     public Loaded loaded() {
         return loaded;
+    }
+
+    /** For calls to another cluster's servers. Their connections end when an authority is dropped. */
+    public AuthoritySockets sockets(@Nullable PublicTrust besides) {
+        synchronized (socketsByTrust) {
+            return socketsByTrust.computeIfAbsent(
+                    new Trust(loaded.authorities(), besides),
+                    trust -> new AuthoritySockets(trust.authorities, besides));
+        }
+    }
+
+    private void revokeSockets(List<X509Certificate> authorities) {
+        synchronized (socketsByTrust) {
+            List.copyOf(socketsByTrust.keySet()).stream()
+                    .filter(trust -> !authorities.containsAll(trust.authorities))
+                    .forEach(trust ->
+                            Objects.requireNonNull(socketsByTrust.remove(trust)).revoke());
+        }
     }
 
     /** Servers whose hosts a public certificate names show that one, so then it is trusted beside the cluster's own. */
@@ -136,6 +166,7 @@ public final class KeyFiles {
         lastFaults = found;
         if (!read.chains().equals(loaded.chains())) {
             loaded = read;
+            revokeSockets(read.authorities());
             listeners.forEach(listener -> listener.accept(read));
             summaries = read.summaries();
             LOG.info("The certificates are now {}", summaries);
