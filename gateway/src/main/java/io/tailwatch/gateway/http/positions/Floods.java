@@ -10,8 +10,10 @@ import io.tailwatch.gateway.http.request.Refusal;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a sender away before its body is read, once most of what it sends is refused through its own fault. Each sender
  * has a debt in bytes, which its refused positions raise, and its saved ones and time pay off. So a flood is still read
- * at a trickle, and is served again as soon as it mends. Thread-safe. See journal/one-senders-flood.md.
+ * at a trickle, and is served again as soon as it mends.
+ * A sender chooses most of what tells it apart, so it is judged alone only while saved positions have earned it credit. The others
+ * of a token also share a debt. Thread-safe. See journal/one-senders-flood.md.
  */
 final class Floods {
     static final long MOST_DEBT_BYTES = 4 << 20;
@@ -31,6 +35,9 @@ final class Floods {
 
     /** A fleet that has outgrown the cluster threefold still has its known vehicles saved. */
     private static final int CREDIT = 2;
+
+    /** Above what a large fleet has under way. */
+    private static final double MOST_CREDIT_BYTES = 64 << 20;
 
     /** Once a stranger has sent this much, the rest waits unread for its first outcome. */
     static final int TRIAL_BYTES = 1 << 20;
@@ -48,12 +55,21 @@ final class Floods {
     }
 
     /** Senders may share a token or have none, so anything else that tells them apart before the body counts too. */
-    private record Sender(Program program, int sizeClass, Standing standing) {
-        /** A program's first batch counts against this one too, or it could be a new one with each request. */
-        Sender anyNewOfItsToken() {
-            return new Sender(new Program(program.token, 0), sizeClass, standing);
+    private record Sender(Source source, Standing standing) {}
+
+    private record Source(Program program, int sizeClass) {}
+
+    /** The senders of one token that have no credit. Debtors are kept apart, so that a plain flood keeps no newcomer out. */
+    private record Pool(@Nullable String token, Kind kind, int sizeClass) {
+        enum Kind {
+            STRANGERS,
+            OTHERS,
+            DEBTORS
         }
     }
+
+    /** What is known of a request before its body. */
+    private record Head(Sender sender, Attribute<Standing> standing, long bytes, boolean stranger) {}
 
     private record Program(@Nullable String token, int machineAndAgent) {}
 
@@ -63,6 +79,12 @@ final class Floods {
         long bytesInFlight;
         boolean hasSaved;
         final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
+
+        void add(double owed, int bodyBytes) {
+            hasSaved |= owed < 0;
+            // Past the limit it owes for one request, so that it is soon seen to have mended.
+            bytes = Math.clamp(bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bodyBytes, MOST_DEBT_BYTES / 4.0));
+        }
 
         boolean awaitsFirstOutcome() {
             return !firstOutcome.isDone() && bytesInFlight >= TRIAL_BYTES;
@@ -83,6 +105,11 @@ final class Floods {
 
     /** The longest unheard first. */
     private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Map<Pool, Debt> pools = new HashMap<>();
+
+    /** In bytes, and only of those that have some, so that no flood pushes one out. The longest unheard first. */
+    private final SequencedMap<Source, Double> credits = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Strangers strangers;
     private final Backlogs backlogs = new Backlogs();
@@ -114,20 +141,17 @@ final class Floods {
                         request.getHeader(Headers.FORWARDED_FOR),
                         request.getHeader(Headers.USER_AGENT)));
         var sender = new Sender(
-                program,
-                length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
+                new Source(program, length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2),
                 Objects.requireNonNullElse(standing.get(), Standing.NEW));
-        List<Sender> liable;
+        Head head;
         CompletableFuture<Boolean> firstOutcome;
         synchronized (this) {
-            boolean isNew = !strangers.hasHeard(program);
-            boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
-            liable = stranger && isNew ? List.of(sender, sender.anyNewOfItsToken()) : List.of(sender);
-            Optional<Debt> onTrial = stranger
-                    ? debtsOf(liable).stream().filter(Debt::awaitsFirstOutcome).findFirst()
+            head = new Head(sender, standing, bytes, strangers.includes(program, bytes, nanos.getAsLong()));
+            Optional<Debt> onTrial = head.stranger
+                    ? debtsOf(head).stream().filter(Debt::awaitsFirstOutcome).findFirst()
                     : Optional.empty();
             if (onTrial.isEmpty()) {
-                return CompletableFuture.completedFuture(pass(liable, standing, bytes, stranger));
+                return CompletableFuture.completedFuture(pass(head));
             }
             firstOutcome = onTrial.get().firstOutcome;
         }
@@ -141,37 +165,55 @@ final class Floods {
                             if (context.response().closed()) {
                                 throw Bodies.cutOff();
                             }
-                            return pass(liable, standing, bytes, true);
+                            return pass(head);
                         },
                         task -> eventLoop.runOnContext(_ -> task.run()));
     }
 
-    private synchronized @Nullable Pass pass(
-            List<Sender> liable, Attribute<Standing> standing, long bytes, boolean stranger) {
-        List<Debt> charged = debtsOf(liable);
-        // What other new senders have under way counts against this one only once they have wasted much.
-        if (charged.getFirst().isTooHigh(stranger) || charged.getLast().isTooHigh(false)) {
+    private synchronized @Nullable Pass pass(Head head) {
+        List<Debt> charged = debtsOf(head);
+        // What the others of its pool have under way counts against this one only once they have wasted much.
+        if (charged.getFirst().isTooHigh(head.stranger) || charged.getLast().isTooHigh(false)) {
             return null;
         }
-        charged.forEach(debt -> debt.bytesInFlight += bytes);
-        return new Pass(liable.getLast().program, charged, standing, bytes, stranger);
+        charged.forEach(debt -> debt.bytesInFlight += head.bytes);
+        return new Pass(head, charged);
     }
 
-    /** Of one or two. Every request comes this way, so it makes no stream. */
-    private List<Debt> debtsOf(List<Sender> liable) {
-        Debt first = debtOf(liable.getFirst());
-        return liable.size() == 1 ? List.of(first) : List.of(first, debtOf(liable.getLast()));
-    }
-
-    private synchronized Debt debtOf(Sender sender) {
-        long now = nanos.getAsLong();
-        Debt debt = debts.computeIfAbsent(sender, _ -> new Debt());
-        debt.bytes = leftOf(debt.bytes, now - debt.atNanos);
-        debt.atNanos = now;
+    /** Its own, and its pool's unless its credit covers what it has under way. */
+    private List<Debt> debtsOf(Head head) {
+        Debt own = forgiven(debts.computeIfAbsent(head.sender, _ -> new Debt()));
         if (debts.size() > MOST_SENDERS) {
             debts.pollFirstEntry();
         }
+        boolean isCovered = credits.getOrDefault(head.sender.source, 0.0) > (double) own.bytesInFlight;
+        return isCovered ? List.of(own) : List.of(own, poolOf(head, own));
+    }
+
+    private Debt poolOf(Head head, Debt own) {
+        Source source = head.sender.source;
+        Pool pool = own.owesMuch()
+                ? new Pool(source.program.token, Pool.Kind.DEBTORS, 0)
+                : new Pool(
+                        source.program.token, head.stranger ? Pool.Kind.STRANGERS : Pool.Kind.OTHERS, source.sizeClass);
+        return forgiven(pools.computeIfAbsent(pool, _ -> new Debt()));
+    }
+
+    private Debt forgiven(Debt debt) {
+        long now = nanos.getAsLong();
+        debt.bytes = leftOf(debt.bytes, now - debt.atNanos);
+        debt.atNanos = now;
         return debt;
+    }
+
+    private void addCredit(Source source, double bytes) {
+        credits.compute(source, (_, had) -> {
+            double credit = Math.min(MOST_CREDIT_BYTES, Objects.requireNonNullElse(had, 0.0) + bytes);
+            return credit > 0 ? credit : null;
+        });
+        if (credits.size() > MOST_SENDERS) {
+            credits.pollFirstEntry();
+        }
     }
 
     static double leftOf(double debtBytes, long afterNanos) {
@@ -180,22 +222,17 @@ final class Floods {
 
     /** One request that was let in. */
     final class Pass {
-        private final Program program;
+        private final Head head;
         private final List<Debt> charged;
-        private final Attribute<Standing> standing;
-        private final long statedBytes;
         private final boolean suspect;
         private volatile int bytes;
         private volatile Backlogs.@Nullable Backlog backlog;
 
-        private Pass(
-                Program program, List<Debt> charged, Attribute<Standing> standing, long statedBytes, boolean stranger) {
-            this.program = program;
+        private Pass(Head head, List<Debt> charged) {
+            this.head = head;
             this.charged = charged;
-            this.standing = standing;
-            this.statedBytes = statedBytes;
-            suspect = stranger
-                    || standing.get() == Standing.WASTING
+            suspect = head.stranger
+                    || head.standing.get() == Standing.WASTING
                     || charged.getFirst().owesMuch()
                     || charged.getLast().owesMuch();
         }
@@ -211,8 +248,18 @@ final class Floods {
         /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. */
         void joinBacklog() {
             synchronized (Floods.this) {
-                backlog = backlogs.admit(program, bytes, nanos.getAsLong());
+                addCredit(head.sender.source, -bytes);
+                backlog = backlogs.admit(backlogsOwner(), bytes, nanos.getAsLong());
             }
+        }
+
+        private boolean isPooled() {
+            return charged.size() > 1;
+        }
+
+        private Program backlogsOwner() {
+            Program program = head.sender.source.program;
+            return isPooled() ? new Program(program.token, 0) : program;
         }
 
         /** Whether its answer is to wait for the cores' spare time. */
@@ -224,23 +271,24 @@ final class Floods {
         void settle(double saved, double wasted) {
             double owed = bytes * (wasted - CREDIT * saved);
             if (owed != 0) {
-                standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
+                head.standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
             }
             synchronized (Floods.this) {
-                backlogs.pay(program, CREDIT * saved * bytes);
-                for (Debt debt : charged) {
-                    debt.hasSaved |= owed < 0;
-                    // Past the limit it owes for one request, so that it is soon seen to have mended.
-                    debt.bytes =
-                            Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
+                backlogs.pay(backlogsOwner(), CREDIT * saved * bytes);
+                addCredit(head.sender.source, -owed);
+                Debt own = charged.getFirst();
+                if (isPooled()) {
+                    // It may have become a debtor since it was let in.
+                    poolOf(head, own).add(owed, bytes);
                 }
+                own.add(owed, bytes);
             }
             charged.forEach(debt -> debt.firstOutcome.complete(true));
         }
 
         void end() {
             synchronized (Floods.this) {
-                charged.forEach(debt -> debt.bytesInFlight -= statedBytes);
+                charged.forEach(debt -> debt.bytesInFlight -= head.bytes);
                 if (backlog != null) {
                     backlog.answered(bytes);
                 }

@@ -61,7 +61,7 @@ final class Strangers {
         lastRequest = nowNanos - SETTLING_NANOS;
     }
 
-    boolean hasHeard(Object sender) {
+    private boolean hasHeard(Object sender) {
         return habits.containsKey(sender) || heardOnce.containsKey(sender);
     }
 

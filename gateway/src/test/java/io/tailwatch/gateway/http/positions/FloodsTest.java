@@ -15,11 +15,11 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FloodsTest {
     private static final int LARGE = Floods.TRIAL_BYTES;
@@ -151,24 +151,84 @@ class FloodsTest {
         assertThat(post("flood-2", LARGE).waited()).isTrue();
     }
 
+    /** Whether it was read. */
+    private boolean send(String program, int bytes, double saved) throws InterruptedException {
+        Floods.Pass pass = post(program, bytes).admitted().join();
+        if (pass != null) {
+            pass.unpackedTo(bytes);
+            pass.settle(saved, 1 - saved);
+            pass.end();
+        }
+        return pass != null;
+    }
+
     @Test
-    void aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat() throws InterruptedException {
+    void aFloodThatChangesItsHeadersIsRefusedAndKeepsOutNoSenderThatHasSaved() throws InterruptedException {
         serveTheFleetForAWhile();
         for (int i = 0; i <= Floods.MOST_DEBT_BYTES / LARGE; i++) {
-            Floods.Pass pass = post("flood-" + i, LARGE).pass();
+            assertThat(send("flood-" + i, LARGE, 0)).isTrue();
+        }
+
+        assertThat(send("flood-again", LARGE, 0)).isFalse();
+        assertThat(send("fleet", LARGE, 1)).isTrue();
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(LARGE / Floods.BYTES_FORGIVEN_A_SECOND));
+        assertThat(send("second fleet", LARGE, 1))
+                .as("the trickle is for anyone")
+                .isTrue();
+        for (int i = 0; i < 10; i++) {
+            var _ = send("later flood-" + i, LARGE, 0);
+            assertThat(send("second fleet", LARGE, 1)).isTrue();
+        }
+        assertThat(send("last flood", LARGE, 0)).isFalse();
+    }
+
+    @Test
+    void aFloodThatKeepsItsHeadersKeepsNoNewSenderOut() throws InterruptedException {
+        serveTheFleetForAWhile();
+        for (int i = 0; i < 12; i++) {
+            var _ = send("flood", LARGE, 0);
+            assertThat(send("honest-" + i, LARGE, 0.4)).isTrue();
+        }
+        assertThat(send("flood", LARGE, 0)).isFalse();
+    }
+
+    @Test
+    void aFloodThatFirstSavesALittleWithEachSetOfHeadersIsRefusedToo() throws InterruptedException {
+        serveTheFleetForAWhile();
+        int read = 0;
+        for (int i = 0; i < 24; i++) {
+            assertThat(send("flood-" + i, 100, 1)).isTrue();
+            read += send("flood-" + i, LARGE, 0) ? 1 : 0;
+        }
+        assertThat(read).isLessThan(12);
+    }
+
+    /** Each stands for many, by what it unpacks to. */
+    @Test
+    void andOneOfSmallBatches() throws InterruptedException {
+        serveTheFleetForAWhile();
+        for (int i = 0; i <= Floods.MOST_DEBT_BYTES / LARGE; i++) {
+            Floods.Pass pass = post("flood-" + i, 900).pass();
             pass.unpackedTo(LARGE);
             pass.settle(0, 1);
             pass.end();
         }
-
-        assertThat(post("flood-again", LARGE).admitted().join()).isNull();
-        assertThat(post("fleet", LARGE).admitted().join()).isNotNull();
-        var _ = post("second fleet", LARGE);
-        assertThat(post("second fleet", LARGE).admitted().join()).isNotNull();
+        assertThat(send("flood-again", 900, 0)).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/memory/flood-with-changing-headers.md", withExceptions = AssertionError.class)
+    void andOneForClosedTicks() throws InterruptedException {
+        serveTheFleetForAWhile();
+        for (int i = 0; i < 12; i++) {
+            Floods.Pass pass = post("flood-" + i / 2, LARGE).pass();
+            pass.unpackedTo(LARGE);
+            pass.joinBacklog();
+            assertThat(pass.yields()).isEqualTo(i >= Floods.MOST_DEBT_BYTES / LARGE);
+            pass.end();
+        }
+    }
+
+    @Test
     void aFloodThatUsesEachSetOfHeadersTwiceIsRefusedToo() throws InterruptedException {
         serveTheFleetForAWhile();
         int read = 0;
