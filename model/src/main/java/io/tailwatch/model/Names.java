@@ -88,7 +88,7 @@ public final class Names {
 
     private Names() {}
 
-    private static long numberOf(long startOfDigest) {
+    public static long numberOf(long startOfDigest) {
         return FIRST_NUMBER | (startOfDigest & (FIRST_NUMBER - 1));
     }
 

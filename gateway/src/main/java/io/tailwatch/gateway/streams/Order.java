@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the streams of a batch want.
@@ -50,13 +51,19 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     }
 
     /** Streams of one kind share their events. */
-    record Kind(int hash, Subject subject, Format format, boolean namesVehicles) {
+    record Kind(
+            int hash,
+            Subject subject,
+            Format format,
+            boolean namesVehicles,
+            @Nullable Aliases aliases) {
         static Kind of(SubscriptionRequest subscription) {
             return new Kind(
                     subscription.subject().hashCode(),
                     subscription.subject(),
                     subscription.format(),
-                    subscription.seesVehicleNames() && subscription.format().hasNames());
+                    subscription.seesVehicleNames() && subscription.format().hasNames(),
+                    subscription.aliases());
         }
 
         /** Worked out once, as a query's takes several cache misses. */

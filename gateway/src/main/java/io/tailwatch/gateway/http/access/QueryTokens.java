@@ -76,7 +76,7 @@ public final class QueryTokens {
     private final Tokens tokens;
     private final String clusterId;
 
-    QueryTokens(Tokens tokens, String clusterId) {
+    public QueryTokens(Tokens tokens, String clusterId) {
         this.tokens = tokens;
         this.clusterId = clusterId;
     }
@@ -106,6 +106,14 @@ public final class QueryTokens {
             // The parser also throws unchecked exceptions, as for a header that is JSON's null.
             return Optional.empty();
         }
+    }
+
+    /** The same for all of one query's tokens from that issuer. Their holders cannot work it out. */
+    public byte[] secretOfRide(Tokens.Token issuer, Grant grant) {
+        long life = grant.addedVersion != StandingQuery.NO_VERSION ? grant.addedVersion : grant.firstTick;
+        return ("tailwatch ride 1\n%s\n%s\n%s\n".formatted(grant.query, grant.rider, life)
+                        + new String(keyOf(issuer), UTF_8))
+                .getBytes(UTF_8);
     }
 
     /** At least the 32 bytes that HS256 needs, and of no use in an unrelated cluster that has the same secret. */

@@ -48,6 +48,57 @@ class NamesForPhonesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"text/event-stream", FeedCodec.MEDIA_TYPE})
+    void norItsNumberButAnAliasThatLastsOneRide(String accept, @TempDir Path folder) throws IOException {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        String all = "Bearer " + TestGateway.secretFor(tokens, Tokens.Right.values());
+        long[] matches = {Names.number("AB 123"), 9, Names.number("CD 456")};
+        long[] scores = {10, 20, 30};
+        try (var api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            api.cluster.book.addNow(List.of(Query.of(7, 5, 3)));
+            api.cluster.answers =
+                    (query, tick) -> new Result(query.id(), tick, Status.EXACT, 0, matches, scores, new int[3]);
+            api.cluster.book.close(4).join();
+            List<EventStream> streams = List.of(
+                            all,
+                            tokenBy(api, all, "?paths=true"),
+                            tokenBy(api, all, ""),
+                            tokenBy(api, all, "?seconds=60"))
+                    .stream()
+                    .map(token -> api.stream("/v1/queries/7/results?from=5", "Authorization", token, "Accept", accept))
+                    .toList();
+            api.cluster.book.close(6).join();
+
+            assertThat(nextOf(streams.get(0)).vehicles()).isEqualTo(matches);
+            assertThat(nextOf(streams.get(1)).vehicles()).isEqualTo(matches);
+            Result hidden = nextOf(streams.get(2));
+            long[] aliases = hidden.vehicles();
+            assertThat(aliases)
+                    .hasSize(3)
+                    .doesNotContain(matches[0], matches[2])
+                    .doesNotHaveDuplicates();
+            assertThat(aliases[1]).isEqualTo(9);
+            assertThat(hidden.scoresDm()).isEqualTo(scores);
+            assertThat(nextOf(streams.get(2)).vehicles()).as("at the next tick").isEqualTo(aliases);
+            assertThat(nextOf(streams.get(3)).vehicles())
+                    .as("with a renewed token")
+                    .isEqualTo(aliases);
+
+            api.cluster.book.endNow(7);
+            api.cluster.book.close(7).join();
+            api.cluster.book.addNow(List.of(Query.of(7, 5, 3)));
+            api.cluster.book.close(12).join();
+            EventStream nextRide = api.stream(
+                    "/v1/queries/7/results?from=12", "Authorization", tokenBy(api, all, ""), "Accept", accept);
+            assertThat(nextOf(nextRide).vehicles()).hasSize(3).doesNotContain(aliases[0], aliases[2], matches[0]);
+        }
+    }
+
+    private static Result nextOf(EventStream stream) throws IOException {
+        return stream.next().results().getFirst();
+    }
+
     private static String tokenBy(TestGateway api, String maker, String parameters) {
         return "Bearer "
                 + api.send("POST", "/v1/queries/7/token" + parameters, "", "Authorization", maker)
