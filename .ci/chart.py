@@ -1,9 +1,8 @@
-"""Runs a release's Helm chart as processes: a founding, a rolling restart, a lost volume and a new server."""
+"""Types docs/kubernetes.md's commands, and runs the pods as processes: a founding, restarts and changes of servers."""
 import json
-import os
+import re
 import shutil
 import ssl
-import subprocess
 import sys
 import tempfile
 import time
@@ -14,10 +13,12 @@ from pathlib import Path
 from typing import Any
 
 import yaml
+from manual import Manual, Shell
 from pods import Node, Pod, build_image
 
 NAMESPACE = "safety"
-ZONES = ["east", "west", "north"]
+ZONE_LABEL = "topology.kubernetes.io/zone"
+NO_ZONE = json.dumps({"id": 5, "host": "tw-5.safety.svc", "http_port": 7400, "peer_port": 7401})
 NAMES = ["tw-0", "tw-1", "tw-2"]
 START_SECONDS = 40
 
@@ -32,27 +33,34 @@ def wait(what: str, condition: Callable[[], bool]) -> None:
 
 class Trial:
     def __init__(self, release: Path, scratch: Path) -> None:
-        self.chart = release / "deploy/chart"
         self.cluster = scratch / "marrow"
-        self.node = Node(scratch, build_image(release, scratch / "image"), self.cluster, NAMESPACE)
+        self.node = Node(scratch, build_image(release, scratch / "image"), scratch / "secret", NAMESPACE)
         shutil.copytree(release / "examples/corner", self.node.claims / "tailwatch-graph")
-        self.java_options = f"-Xmx512m -Djdk.net.hosts.file={self.node.hosts}"
+        (scratch / "deploy").symlink_to(release.resolve() / "deploy")
+        java_options = f"-Xmx512m -Djdk.net.hosts.file={self.node.hosts}"
+        self.sizes = f" --set 'cores=2,javaOptions={java_options}'"
+        self.manual = Manual(release / "docs/kubernetes.md")
+        self.shell = Shell(scratch, self.node.entry_point, java_options, self.node.secret)
         self.pods: dict[str, Pod] = {}
 
-    def tailwatch(self, *words: str | Path) -> str:
-        variables = {**os.environ, "TAILWATCH_JAVA_OPTS": self.java_options}
-        return subprocess.check_output([*self.node.entry_point, *words], env=variables, text=True)
+    def type(self, *commands: str) -> None:
+        for command in commands:
+            if command.startswith("helm "):
+                release = self.shell.helm(command)
+                texts = [release["manifest"], *(hook["manifest"] for hook in release["hooks"])]
+                self.node.manifests = [each for text in texts for each in yaml.safe_load_all(text) if each]
+            else:
+                self.shell.run(command)
 
-    def helm(self, *options: str, namespace: str = NAMESPACE) -> subprocess.CompletedProcess[str]:
-        values = ["--set", f"cores=2,javaOptions={self.java_options}"]
-        values += ["--set-file", f"config={self.cluster}/config.json"]
-        command = ["helm", "template", "tw", str(self.chart), "-n", namespace, *values, *options]
-        return subprocess.run(command, capture_output=True, text=True)
-
-    def install(self, *options: str) -> None:
-        rendered = self.helm(*options)
-        assert rendered.returncode == 0, rendered.stderr
-        self.node.manifests = [each for each in yaml.safe_load_all(rendered.stdout) if each]
+    def expect(self, zones: dict[str, str]) -> None:
+        """The release has just these servers, with the values of the installation, and lets one of them go."""
+        servers = {name: each["spec"]["template"] for name, each in self.node.of_kind("StatefulSet").items()}
+        assert {name: pod["spec"]["nodeSelector"].get(ZONE_LABEL) for name, pod in servers.items()} == zones
+        (budget,) = self.node.of_kind("PodDisruptionBudget").values()
+        assert budget["spec"].get("minAvailable") == len(zones) - 1
+        for pod in servers.values():
+            assert pod["spec"]["containers"][0]["image"].startswith("REGISTRY/")
+            assert budget["spec"]["selector"]["matchLabels"].items() <= pod["metadata"]["labels"].items()
 
     def start(self, name: str) -> None:
         self.pods[name] = self.node.start(self.node.of_kind("StatefulSet")[name])
@@ -74,23 +82,18 @@ class Trial:
             return json.load(reply)
 
     def found(self) -> None:
-        hosts = ["--hosts", ",".join(f"{name}.{NAMESPACE}.svc" for name in NAMES), "--zones", ",".join(ZONES)]
-        self.tailwatch("init", *hosts, "--out", self.cluster)
-        assert "--found-at" in self.helm().stderr
+        init, install = self.manual.command("tailwatch init"), self.manual.command("helm .* install")
+        self.type(re.sub(r"--found-at \S+", "", init))
+        assert "--found-at" in self.shell.refusal(install)
         shutil.rmtree(self.cluster)
         soon = (datetime.now(UTC) + timedelta(seconds=START_SECONDS)).isoformat()
-        self.tailwatch("init", *hosts, "--found-at", soon, "--out", self.cluster)
-        added = self.tailwatch("token", "add", "--cluster", self.cluster, "--name", "backend", "--rights", "query")
-        self.token = added.splitlines()[0]
-        assert "must be like NAME.other.svc" in self.helm(namespace="other").stderr
-        self.install()
+        self.type(re.sub(r"--found-at \S+", f"--found-at {soon}", init))
+        self.token = self.shell.run("tailwatch token add --cluster marrow --name backend --rights query").split()[0]
+        assert "must be like NAME.other.svc" in self.shell.refusal(install.replace("-n safety", "-n other"))
+        self.type(self.manual.command("kubectl (?!.*patch)"), install + self.sizes)
+        self.expect({"tw-0": "east", "tw-1": "west", "tw-2": "north"})
         for name in NAMES:
             self.start(name)
-        assert [pod.spec["nodeSelector"]["topology.kubernetes.io/zone"] for pod in self.pods.values()] == ZONES
-        (budget,) = self.node.of_kind("PodDisruptionBudget").values()
-        for server in self.node.of_kind("StatefulSet").values():
-            labels = server["spec"]["template"]["metadata"]["labels"]
-            assert budget["spec"]["selector"]["matchLabels"].items() <= labels.items()
         assert self.node.start(self.node.of_kind("Job")["tw-found"]).process.wait(180) == 0
         for name in NAMES:
             self.await_ready(name)
@@ -109,15 +112,27 @@ class Trial:
         self.start("tw-1")
         self.await_ready("tw-1")
 
-        self.tailwatch("add-server", "--cluster", self.cluster, "--host", f"tw-3.{NAMESPACE}.svc", "--zone", "east")
-        added = ["--set-file", f"added.server-3={self.cluster}/server-3.json"]
-        self.install(*added)
+        self.type(*self.manual.row("Correct the zones"))
+        self.expect({"tw-0": "west", "tw-1": "north", "tw-2": "east"})
+        self.change_servers()
+
+    def change_servers(self) -> None:
+        add, upgrade = self.manual.row("Add a server")
+        self.type(add, self.manual.command("kubectl .* patch"), upgrade)
         self.start("tw-3")
         self.await_ready("tw-3")
         for name in self.pods:
             assert self.ask(name, "GET", "/v1/queries/ride")["rider_name"] == "ann"
-        self.install(*added, "--set", "retired={0}")
-        assert set(self.node.of_kind("StatefulSet")) == {"tw-1", "tw-2", "tw-3"}
+        self.type(add.replace("tw-3", "tw-4").replace("east", "west"), upgrade)
+        self.expect({"tw-0": "west", "tw-1": "north", "tw-2": "east", "tw-3": "east", "tw-4": "west"})
+
+        # One that never ran has nothing to hand over.
+        retire, upgrade = self.manual.row("Retire one")
+        self.type(retire.replace("--id 0", "--id 4"), upgrade, retire, upgrade)
+        self.type(*self.manual.row("Apply new values"))
+        self.expect({"tw-1": "north", "tw-2": "east", "tw-3": "east"})
+        assert "--reuse-values" in self.shell.refusal(upgrade.replace("--reuse-values", ""))
+        assert "has a zone" in self.shell.refusal(upgrade + " --set-json 'added.server-5=" + json.dumps(NO_ZONE) + "'")
 
 
 def main() -> None:

@@ -10,7 +10,8 @@ app.kubernetes.io/component: server
 
 {{/* As JSON, under "all": the founders and the added servers, without the retired. */}}
 {{- define "tailwatch.servers" -}}
-{{- $config := required "give the cluster's file with --set-file config=FOLDER/config.json" .Values.config | mustFromJson }}
+{{- $advice := .Release.IsUpgrade | ternary "upgrade with --reuse-values" "install with --set-file config=FOLDER/config.json" }}
+{{- $config := required (printf "%s -f FOLDER/chart-values.json" $advice) .Values.config | mustFromJson }}
 {{- $members := $config.members }}
 {{- range .Values.added }}
 {{- $members = append $members (mustFromJson .) }}
@@ -22,7 +23,13 @@ app.kubernetes.io/component: server
 {{- fail (printf "the host %s must be like NAME.%s.svc, since it becomes a Service" .host $.Release.Namespace) }}
 {{- end }}
 {{- if not (has (toString (int .id)) (toStrings $.Values.retired)) }}
+{{- $_ := set . "zone" (get $.Values.zones (toString (int .id)) | default .zone) }}
 {{- $all = append $all (set . "name" (first $labels)) }}
+{{- end }}
+{{- end }}
+{{- range $all }}
+{{- if ne (empty .zone) (empty (first $all).zone) }}
+{{- fail (printf "only one of %s and %s has a zone: run set-zones, and give -f FOLDER/chart-values.json" .name (first $all).name) }}
 {{- end }}
 {{- end }}
 {{- dict "all" $all | toJson }}

@@ -4,6 +4,7 @@ metadata:
   name: {{ .Release.Name | quote }}
   labels: {{- include "tailwatch.labels" . | nindent 4 }}
 spec:
-  maxUnavailable: 1
+  # For maxUnavailable, Kubernetes would not count a server that has no pod.
+  minAvailable: {{ sub (len (include "tailwatch.servers" . | mustFromJson).all) 1 }}
   selector:
     matchLabels: {{- include "tailwatch.serverLabels" . | nindent 6 }}

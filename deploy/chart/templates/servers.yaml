@@ -58,6 +58,9 @@ spec:
             - {name: TAILWATCH_CONFIG, value: /etc/tailwatch/config.json}
             - {name: TAILWATCH_GRAPH, value: /graph}
             - {name: TAILWATCH_DATA, value: /data/server}
+            {{- if $.Values.restoreClaim }}
+            - {name: TAILWATCH_RESTORE_FILE, value: /restore/restore.jsonl}
+            {{- end }}
             # The road index is kept there.
             - {name: XDG_CACHE_HOME, value: /data/cache}
             # For a while its own name may still give its last pod's address.
@@ -92,7 +95,14 @@ spec:
             - {name: graph, mountPath: /graph, readOnly: true}
             - {name: files, mountPath: /etc/tailwatch, readOnly: true}
             - {name: tmp, mountPath: /tmp}
+            {{- if $.Values.restoreClaim }}
+            - {name: restore, mountPath: /restore, readOnly: true}
+            {{- end }}
       volumes:
+        {{- with $.Values.restoreClaim }}
+        - name: restore
+          persistentVolumeClaim: {claimName: {{ . | quote }}, readOnly: true}
+        {{- end }}
         - name: graph
           persistentVolumeClaim: {claimName: {{ $.Values.graphClaim | quote }}, readOnly: true}
         - name: tmp

@@ -73,9 +73,7 @@ final class AddServerCommand implements Callable<Integer> {
                 throw refused;
             }
             // Last, since every other command takes the folder's word for who is a member.
-            if (recorded.isEmpty()) {
-                folder.add(member);
-            }
+            folder.add(member.inZone(name));
             folder.reinstate(member.id());
             System.out.printf("Added server %d at %s.%n", member.id(), folder.url(member));
             if (folder.usesTls()) {

@@ -39,6 +39,7 @@ final class SetZonesCommand implements Callable<Integer> {
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             cluster.requireOwnStatus(client);
             client.setZones(zones.names());
+            folder.setZones(zones.names());
             new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {
                 ProgressBar.note(MoveWait.NOTICE);

@@ -9,14 +9,26 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The folder that describes a cluster: its configuration, the servers added and retired since, and any keys. */
 public record ClusterFolder(Path path) {
+    /**
+     * What has changed since the founding, as the Helm chart's values. It is always whole, so no upgrade depends on an earlier one.
+     *
+     * @param added the text of each added server's file
+     * @param zones by id, from the latest {@code set-zones}. No other file has them
+     */
+    private record Changes(Map<String, String> added, List<Integer> retired, Map<Integer, String> zones) {}
+
     public Path configFile() {
         return path.resolve("config.json");
     }
@@ -27,6 +39,10 @@ public record ClusterFolder(Path path) {
 
     public Path tokensFile() {
         return path.resolve("tokens.json");
+    }
+
+    public Path chartValuesFile() {
+        return path.resolve("chart-values.json");
     }
 
     /** Where a server on this machine keeps its data. */
@@ -63,6 +79,7 @@ public record ClusterFolder(Path path) {
 
     public void create(ClusterConfig config) throws IOException {
         DurableFiles.createFolder(path);
+        writeJson(chartValuesFile(), new Changes(Map.of(), List.of(), Map.of()));
         writeJson(configFile(), config);
     }
 
@@ -95,16 +112,51 @@ public record ClusterFolder(Path path) {
 
     public void add(Member member) throws IOException {
         writeJson(memberFile(member.id()), member);
+        writeChartValues(Map.of());
     }
 
     public void retire(int id) throws IOException {
         DurableFiles.replace(retiredMark(id), new byte[0]);
+        writeChartValues(Map.of());
+    }
+
+    public void setZones(Map<Integer, String> zones) throws IOException {
+        writeChartValues(zones);
+    }
+
+    /** Commands that run at once take turns, so that the last to write has seen the others' files. */
+    private void writeChartValues(Map<Integer, String> newZones) throws IOException {
+        synchronized (ClusterFolder.class) {
+            try (FileChannel turn = FileChannel.open(
+                            path.resolve("chart-values.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                    var _ = turn.lock()) {
+                writeJson(chartValuesFile(), changes(newZones));
+            }
+        }
+    }
+
+    private Changes changes(Map<Integer, String> newZones) throws IOException {
+        var changes = new Changes(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
+        if (Files.exists(chartValuesFile())) {
+            changes.zones.putAll(readJson(chartValuesFile(), Changes.class).zones);
+        }
+        changes.zones.putAll(newZones);
+        for (Member member : everyMember()) {
+            if (Files.exists(memberFile(member.id()))) {
+                changes.added.put("server-" + member.id(), Files.readString(memberFile(member.id())));
+            }
+            if (Files.exists(retiredMark(member.id()))) {
+                changes.retired.add(member.id());
+            }
+        }
+        return changes;
     }
 
     /** For a server that the folder has wrongly marked as retired. */
     public void reinstate(int id) throws IOException {
         if (Files.deleteIfExists(retiredMark(id))) {
             DurableFiles.sync(path);
+            writeChartValues(Map.of());
         }
     }
 
