@@ -76,4 +76,4 @@ Two floods still got past: one from a program that was known already, and one fo
 
 ## New senders
 
-The first batches of a token's new senders count together.
+A token's senders count together until they have [earned credit](bugs/memory/flood-with-changing-headers.md).

@@ -24,6 +24,11 @@ must get `conflict`, for ever. A guesser with its token can add requests beside 
 answer them alike, and a right guess is a repeat, which must get `accepted`. So at least nine guesses a second are answered, and the ration is 20: a town's 3.2 million points take
 two days, and a street of 100 m takes 50 s. Only a secret for each device would end it, and that is a new API. `GuessingTest.guessesWithTheVehiclesOwnTokenEnd` is expected to fail.
 
+**Tried again.** We built the one change that ends the guessing: the reporting token's conflicts all draw on the ration that hardly renews. It then got 300 answers in 50 s where it had got 1,000, and the expected failure passed.
+But a device that reports ten times a second got `unavailable` for its conflicts after 33 s, and for its repeats with them, and four other runs in `GuessingTest` failed. That breaks "sending again gives the true outcome" in plain use, so it was not kept.
+
+A random id for each batch, with `accepted` only for a repeat that names it, was reasoned and not built. A guesser would leave the id out, so it helps only once a repeat without one gets no true outcome. That breaks every existing sender, and Kafka's sink cannot keep ids over a crash.
+
 Another token's first 300 guesses under each leader find a vehicle in a known street three times in ten. A leader cannot tell them from a sender's repeats of what an earlier leader accepted. Guessing one point for
 many vehicles is limited only by the shard's ration of repeats, and finds no chosen vehicle. All of this shows in the audit log.
 

@@ -8,6 +8,9 @@ Status: limit. No fix keeps results exact. **Found by** a reading of [the privac
 
 **Why no fix is possible.** The positions and the query allow just one exact result, so noise or rounding gives a wrong answer. Nor can strangers be left out: a pursuer and a stranger who drive alike send the same positions, and the pursuer must be listed.
 
-A backend can pass on less than it gets, and vehicles can have a new id for each trip. A phone's token that reads no scores or lags would be a new API, and the right `query` would still read them.
+**Tried: results without scores or lags.** The order alone still says it. Among nine known vehicles 0.4 m apart, a stranger's rank gave its distance to 0.4 m in four runs of four: see `itsRankAmongKnownVehiclesSaysHowFarBehindItIs`.
+That takes vehicles whose places one knows, so it would help against a lone phone. But being in a trail's list already means being within 100 m of the route on average, and an app needs the score to tell a follower from a far vehicle. So phones keep both.
 
-**Tests.** Both in `StrangersTest` are expected to fail.
+What a phone no longer learns is who is there, if vehicles have names: it gets [aliases that last one ride](phone-finds-a-plate.md). A backend can pass on less than it gets.
+
+**Tests.** Two in `StrangersTest` are expected to fail.

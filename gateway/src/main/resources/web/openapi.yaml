@@ -887,7 +887,7 @@ components:
             properties:
               vehicle: {$ref: '#/components/schemas/Whole'}
               vehicle_text: {$ref: '#/components/schemas/IdText'}
-              vehicle_name: {type: string, description: 'If it has one. A token for one query gets it only if it may read paths.'}
+              vehicle_name: {type: string, description: 'If it has one. A token for one query gets it only if it may read paths, and otherwise an alias in place of its number.'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
               lag_ticks: {type: integer, minimum: 0, description: 'Only for a trail query: how many ticks ago the rider was nearest to where this vehicle is.'}

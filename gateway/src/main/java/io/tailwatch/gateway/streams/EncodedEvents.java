@@ -194,7 +194,9 @@ final class EncodedEvents {
                 }
             }
             lastStart = out.size();
-            streams.getFirst().subscription.encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
+            streams.getFirst()
+                    .subscription
+                    .encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
         }
         boolean endsApart = format() == Format.BINARY_IN_PIECES
                 && !isEarly

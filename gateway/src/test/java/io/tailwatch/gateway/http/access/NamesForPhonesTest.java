@@ -90,7 +90,11 @@ class NamesForPhonesTest {
             api.cluster.book.addNow(List.of(Query.of(7, 5, 3)));
             api.cluster.book.close(12).join();
             EventStream nextRide = api.stream(
-                    "/v1/queries/7/results?from=12", "Authorization", tokenBy(api, all, ""), "Accept", accept);
+                    "/v1/queries/7/results?from=12",
+                    "Authorization",
+                    tokenBy(api, all, "?added_version=2"),
+                    "Accept",
+                    accept);
             assertThat(nextOf(nextRide).vehicles()).hasSize(3).doesNotContain(aliases[0], aliases[2], matches[0]);
         }
     }
