@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tick without a fault may cost no position and no result, so every run also shows that of resharding itself. */
 class ReshardingTest {
@@ -143,6 +144,24 @@ class ReshardingTest {
     private static void grow(Crew crew, Injector injector) {
         crew.world.run(5000);
         injector.inject(Fault.ADD_SERVER, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replication/old-shard-away-at-the-cut.md",
+            withExceptions = AssertionError.class)
+    void anOldShardThatIsAwayAtTheCutGetsAsLongAsAnyOther() {
+        List<Layout.Copy> copies = new ArrayList<>();
+        Simulation.pass(new Scenario(1, 3, 2, 6, false, 5, (crew, injector) -> {
+            crew.world.run(5000);
+            crew.world.every(100, () -> {
+                if (crew.tick() == crew.cluster.layouts().newest().firstTick() - 2) {
+                    injector.silence(crew.cluster.consensus.newestOf(0), 20_000);
+                }
+            });
+            copies.add(new Reshardings(crew, injector).reshard(3, 0).copy());
+        }));
+        assertThat(copies).containsExactly(Layout.Copy.WHOLE);
     }
 
     @Test
