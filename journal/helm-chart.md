@@ -15,3 +15,29 @@ The chart reads `config.json` itself, so hosts, zones and ports are stated once.
 It sets no CPU limit. A tick's work is a burst on all cores, and a quota would stop heartbeats along with it. The JVM is told its count of cores instead.
 
 `.ci/chart.py` stands in for the kubelet. Each start of a pod gets a new address, so it also shows that servers follow a name that moves.
+
+## One file of changes
+
+The manual gave each change of servers as one option, and [Helm forgot the earlier ones](bugs/operations/helm-upgrades-dropped-servers.md).
+
+| Option | Verdict |
+| --- | --- |
+| Only add `--reuse-values` | Lists are still replaced, so retiring 1 revives 0. The zones of `set-zones` are in no file. |
+| A file with everything, `config.json` too | A copy goes stale when the original is edited. And with no `--reuse-values` it would render, with the default image and sizes. |
+| **A file with every change since the founding, and `--reuse-values`** | Built. Without that option the chart lacks `config`, and says what to type. Given `config` again, it compares with the release's ConfigMap, and refuses to drop a server. |
+
+## Against Kubernetes' control plane
+
+One run on loopback, with conda-forge's etcd, Helm 4.2, and the API server, controllers and scheduler of Kubernetes 1.34.3. Nine nodes in three zones were only objects, a script marked pods ready, and the servers ran beside them as processes. The commands were read from the manual.
+
+| Step | Seen |
+| --- | --- |
+| Install, and add servers 3 and 4 | Each pod on a node of its own in its zone. The Secret gained their files and lost none. |
+| Upgrade with `config` alone, or with the file alone | Refused, with the right command. All five pods stayed. |
+| Retire 0 and 1 | Servers 2, 3 and 4, with the installation's image |
+| `set-zones` | The three selectors changed |
+| Evict one of three, before and after all that | Allowed while all ran, and 429 while another was scaled to 0 |
+| A new `memory` | Accepted |
+| A new `disk` | Kubernetes refused it, and the next upgrade succeeded |
+
+No kubelet ran, so the image, volumes and file ownership are still untested.

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,13 +94,18 @@ class BackupCommandTest {
 
     /** The client has the old cluster's authority and token. */
     private void start(String name) {
+        start(name, null);
+    }
+
+    private void start(String name, @Nullable Path restoreFile) {
         started.add(Server.start(new ServerOptions(
                 folder.resolve(name + "/config.json"),
                 0,
                 folder.resolve("g"),
                 folder.resolve(name + "-data"),
                 1,
-                null)));
+                null,
+                restoreFile)));
         client = new TailwatchClient(oldOptions);
         started.add(client);
     }
@@ -124,6 +130,17 @@ class BackupCommandTest {
 
     private String restoring(String file, String more) {
         return "init --hosts %s --restore @/%s --keys-from @/old --out @/new%s".formatted(host, file, more);
+    }
+
+    @Test
+    void theFileToRestoreMayBeOnAnotherVolume() throws Exception {
+        stop();
+        Run.succeeding(folder, restoring("backup", ""));
+        start("new", Files.move(folder.resolve("new/restore.jsonl"), folder.resolve("elsewhere")));
+        awaitReady();
+
+        assertThat(client.request("GET", "/v1/queries/7", null).path("rider").asLong())
+                .isEqualTo(5);
     }
 
     @Test
