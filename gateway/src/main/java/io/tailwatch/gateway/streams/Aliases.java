@@ -17,7 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
 public record Aliases(SecretKeySpec key) {
     private static final String HMAC = "HmacSHA256";
 
-    /** @param secret the same on every server, and another for each ride */
+    /** The secret must be the same on every server, and another for each ride. */
     public static Aliases of(byte[] secret) {
         return new Aliases(new SecretKeySpec(secret, HMAC));
     }
