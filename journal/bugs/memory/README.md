@@ -5,7 +5,7 @@ Exhausted heaps, admission and floods. [The list of areas](../README.md) explain
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | partly fixed |
-| [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | partly fixed |
+| [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | fixed |
 | [admitted-trails-never-answered](admitted-trails-never-answered.md) | With a long window, admitted trail queries were never answered | fixed |
 | [feeds-with-long-names-exhausted-the-heap](feeds-with-long-names-exhausted-the-heap.md) | Reading admitted feeds with long names ran a majority out of heap | fixed |
 | [resharding-took-back-room](resharding-took-back-room.md) | A resharding took back a quarter of the room, and vehicles were refused | fixed |

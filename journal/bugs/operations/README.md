@@ -4,6 +4,10 @@ Founding, adding and retiring servers, alerts and load balancers. [The list of a
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [added-pod-had-no-zone](added-pod-had-no-zone.md) | The chart let an added server run in any zone | fixed |
+| [budget-forgot-a-server](budget-forgot-a-server.md) | The disruption budget forgot a server that had no pod | fixed |
+| [helm-upgrades-dropped-servers](helm-upgrades-dropped-servers.md) | The documented Helm upgrades deleted added servers, and revived retired ones | fixed |
+| [restore-had-to-fit-a-secret](restore-had-to-fit-a-secret.md) | On Kubernetes, a backup of over 1 MiB could not be restored | fixed |
 | [bare-ipv6-host-refused](bare-ipv6-host-refused.md) | An IPv6 address without brackets was refused, with no remedy | fixed |
 | [launcher-overrode-java-variables](launcher-overrode-java-variables.md) | The launcher's flags overrode those in `JAVA_TOOL_OPTIONS` | fixed |
 | [long-close-delay-stopped-resharding](long-close-delay-stopped-resharding.md) | With a close delay of a minute or more, every resharding was abandoned | fixed |

@@ -7,6 +7,8 @@ Tokens, certificates, the audit log and retention. [The list of areas](../README
 | [reads-without-an-audit-line](reads-without-an-audit-line.md) | A read could lose its audit line, or never get one | partly fixed |
 | [guessing-a-place](guessing-a-place.md) | A token that may only save positions could find any vehicle by guessing | limit |
 | [results-locate-strangers](results-locate-strangers.md) | Scores and a trail's lags say where strangers are | limit |
+| [links-outlived-their-authority](links-outlived-their-authority.md) | A stolen key went on working after its authority was dropped | fixed |
+| [phone-finds-a-plate](phone-finds-a-plate.md) | A phone could find a stranger's plate from its number | fixed |
 | [wrong-clock-erased-the-archives-audit-log](wrong-clock-erased-the-archives-audit-log.md) | An archive's wrong clock erased its audit log | fixed |
 | [watch-token-raised-every-floor](watch-token-raised-every-floor.md) | A token that only watches raised every feed's floor, and could fill the cluster | fixed |
 | [old-shards-kept-positions](old-shards-kept-positions.md) | After a resharding, positions and names stayed on disk past the promised five minutes | fixed |
