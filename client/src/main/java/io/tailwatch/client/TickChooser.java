@@ -131,7 +131,9 @@ public final class TickChooser {
             if (isOvertaken) {
                 learnFromOvertaken(timeMillis, placed.get(at).timeMillis, schedule, nowMillis);
             }
-            long awaitedUntil = schedule.tickAt(timeMillis + (long) patienceMillis);
+            // A clock that is far ahead must not take its vehicle's ticks along.
+            long ticksAhead = schedule.tickAt(timeMillis) - own;
+            long awaitedUntil = schedule.tickAt(timeMillis + (long) patienceMillis) - ticksAhead;
             if (tick > (isOvertaken ? placed.get(at).tick - 1 : Math.max(awaitedUntil, running + 1))) {
                 return NONE;
             }

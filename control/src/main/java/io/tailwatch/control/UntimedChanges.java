@@ -49,6 +49,9 @@ final class UntimedChanges {
 
     static long additionOf(Draft draft, StoredQuery query) {
         long time = timeOf(draft, query.addedVersion());
+        // A restore raises the lead, which the versions in its backup did not have.
+        long beforeRestore = timeOf(draft, query.addedVersion() + Restorer.MARGIN);
+        time = beforeRestore / SECOND <= draft.rows.restored().second() ? beforeRestore : time;
         return query.asOf() == StandingQuery.NO_TIME && time / SECOND + Row.KEPT_SECONDS >= draft.rows.now()
                 ? Math.min(time, now(draft))
                 : StandingQuery.NO_TIME;

@@ -232,6 +232,20 @@ class OrderedChangesTest {
     }
 
     @Test
+    void aQueryThatHasNoTimeOutlastsAnOlderEndAfterARestoreToo() {
+        log.atSecond(NOW).add(NOW, query("ride", "2", FEED));
+        AppliedLog restored = AppliedLog.successor().atSecond(NOW + 60);
+        restored.copy(log);
+        long margin = Restorer.MARGIN;
+        restored.apply(new Command.TakeOver(
+                NOW + 60, NOW + 60, restored.state.version() + margin, log.state.lead() + margin, true));
+        log.state = restored.atSecond(NOW + 61).state;
+
+        assertThat(outcomes(NOW + 61, end("ride", NOW - 5))).containsExactly(SUPERSEDED);
+        assertThat(outcomes(NOW + 61, end("ride", NOW + 5))).containsExactly(APPLIED);
+    }
+
+    @Test
     void aForgottenRowRaisesOnlyItsOwnFeedsFloorAndAnOldEndLeavesNoRow() {
         log.change(NOW, start("ride", "1", NOW - 9), end("ride", NOW - 5));
         log.skipTo(NOW + 4000);

@@ -69,7 +69,7 @@ class QueryNamesTest {
             assertThat(api.get(path).json().get("rider_name").asText()).isEqualTo(name);
             TestGateway.Reply ended = name.equals("null")
                     ? api.send("DELETE", path, "")
-                    : send("POST", "/v1/changes", List.of(Map.of("query", name, "end", true, "as_of", 1)));
+                    : send("POST", "/v1/changes", List.of(Map.of("query", name, "end", true, "as_of", 1_000_000_001)));
             assertThat(ended.status()).isEqualTo(200);
             assertThat(ended.body()).contains("last_tick");
         }
