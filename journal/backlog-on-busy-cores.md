@@ -1,6 +1,6 @@
 # A stream's backlog on busy cores
 
-Status: one cause is fixed, and the test still fails on four cores.
+Status: [a backlog takes half as long](#on-cores-of-its-own), and the test can still fail on four cores.
 
 With five servers and the load on four cores, `tailwatch faults --seed 31 --faults majority-down,long-outage` reports `HELD_UP`. On ten cores a long outage passes.
 A feed that resumes 150 ticks back has 1.25 s from when its server first takes a query.
@@ -64,7 +64,7 @@ In those seconds 30 to 45 threads want the four cores, so every step takes ten t
 | Compiled code | 3.5 |
 | The kernel and the JVM | 7.5 |
 
-These four changes are in `benchmarks/one-batch-backlog.patch`, with their tests. They are not in the product, since the test showed no gain from them.
+These four changes were first kept as a patch, since the test showed no gain from them. The first three are now in the product, and the fourth is `benchmarks/newer-checkpoint.patch`.
 
 | Change | Its own gain |
 | --- | --- |
@@ -103,4 +103,44 @@ With `all-down` alone, each failed its one run on a busy host. An hour earlier t
 Heartbeats share one thread with all traffic between servers, so that thread too stands still for 400 ms at a time, and leaders are replaced for it. Touching the heaps' margins took 5.5 core-seconds of a restart.
 Timers' code runs 4 to 40 times a second, and the JVM first notices a method after 1,024 calls. Compiling it sooner is the next thing to try.
 
-**Test.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore`.
+## On cores of its own
+
+"The test showed no gain" was the host's doing. We gave each run four virtual cores that nothing else used, on a host that was otherwise busy, and ran old and new side by side.
+We also timed each stream's backlog from the history, since one run's verdict says little.
+
+**No single cost fills the cores.** About 100 requests a second keep all four busy for 30 s after a restart. By async-profiler, 10 to 25 s after the start:
+
+| Of the servers' samples | |
+| --- | ---: |
+| The interpreter | 31% |
+| The compilers | 24% |
+| The JVM's own code, stubs and adapters | 19% |
+| The quick compiler's code | 12% |
+| The kernel | 7% |
+| Optimised or inlined code | 7% |
+
+The dearest part of the product was the control group's state machine, with under 5%. So we tried compiling sooner, with one run of `all-down` each. None broke a promise.
+
+| Flags | Well after the first start, s | After the restart, s |
+| --- | ---: | ---: |
+| As shipped | 7 | 25 |
+| A method is noticed after 128 calls, not 1,024 | 11 | 25 |
+| That, with no delay for untrained methods and higher thresholds for the optimiser | 17 | 23 |
+| That notice, and no optimising compiler at all | 4 | 16 |
+
+Noticing sooner only moves the time into the quick compiler. The last row still filled the cores, and would leave matching slow for good. So no flag has changed.
+
+**The backlog was three batches in a row:** the ticks that are too old to keep, the 50 that weigh a batch, and the rest. Each took 0.1 to 1.2 s, and one stall in any of them was enough.
+
+| Seed 31 | Median backlog, s | Each run's slowest, s | Streams over 1.25 s | Runs that passed |
+| --- | ---: | --- | ---: | ---: |
+| Before | 0.97 | 1.92, 2.19, 1.15 | 6 of 21 | 1 of 3 |
+| All four changes | 0.46 | 0.53, 1.41 | 1 of 14 | 1 of 2 |
+
+No run had `NO_RECOVERY`: each was well 21 to 26 s after the outage. That was seen only on a full host.
+
+A guess that ticks are blank sizes their batch. It does not size the room for encoding them, which goes by the results that have come.
+
+**What stands in the way.** The backlog is still about a megabyte of JSON. In the run that failed, its first events came after 0.66 s and the rest over 0.75 s, while other servers' streams took 0.1 s for theirs.
+
+**Tests.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore` and `OutageBacklogTest`.

@@ -43,15 +43,15 @@ final class EventRoom {
     }
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */
-    List<Order.Share> refused(Order order, boolean lost) {
+    List<Order.Share> refused(Order order) {
         return order.bytes() <= mostEventBytes
                 ? List.of()
-                : order.shares().stream().filter(share -> refuses(share, lost)).toList();
+                : order.shares().stream().filter(this::refuses).toList();
     }
 
-    private boolean refuses(Order.Share share, boolean lost) {
+    private boolean refuses(Order.Share share) {
         for (Order.Line line : share.lines()) {
-            if (share.bytesOf(line, lost) > mostEventBytes) {
+            if (share.bytesOf(line, line.blank()) > mostEventBytes) {
                 noteTooLarge(share.kind(), line.tick());
                 return true;
             }

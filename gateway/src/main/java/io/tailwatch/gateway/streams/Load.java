@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.streams;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Some of a parcel's lines on their way to one write: all that are left, or an early piece. */
 record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {
@@ -17,10 +18,12 @@ record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {
     }
 
     /** About what its events take once they are encoded, if their matches' names have that length. */
-    long bytes(boolean lost, int nameLength) {
-        long bytes = lost || !share().kind().namesVehicles() ? 0 : nameLength * weight();
+    long bytes(Predicate<Order.Line> isBlank, int nameLength) {
+        long bytes = 0;
         for (Order.Line line : lines) {
-            bytes += share().bytesOf(line, lost);
+            boolean blank = isBlank.test(line);
+            bytes += share().bytesOf(line, blank);
+            bytes += blank || !share().kind().namesVehicles() ? 0 : (long) nameLength * line.weight();
         }
         return bytes;
     }

@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.PackedEvent;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +35,8 @@ public record SubscriptionRequest(
                 subject, format, OptionalLong.of(tick), keepAliveMillis, seesVehicleNames, aliases);
     }
 
-    /** As {@link Format#encode}, with only what this subscriber may see. */
-    void encode(PackedEvent event, FeedPieces.Kind piece, ByteWriter out) {
-        format.encode(aliases == null ? event : aliases.applyTo(event), piece, out);
+    /** With only what this subscriber may see. */
+    PackedEvent shown(PackedEvent event) {
+        return aliases == null ? event : aliases.applyTo(event);
     }
 }
