@@ -246,6 +246,8 @@ final class DeliveryBatch implements EventMaker.Batch {
         }
     }
 
+    /** Lines of the same queries share one array. */
+    @SuppressWarnings("ReferenceEquality")
     private boolean repeats(Order.Line line, Order.Line before) {
         return line.places() == before.places() && resultsOf(line).isBlankLike(resultsOf(before));
     }
