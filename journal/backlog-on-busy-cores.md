@@ -1,6 +1,6 @@
 # A stream's backlog on busy cores
 
-Status: [a backlog takes half as long](#on-cores-of-its-own), and the test can still fail on four cores.
+Status: one cause is fixed, and the test still fails on four cores.
 
 With five servers and the load on four cores, `tailwatch faults --seed 31 --faults majority-down,long-outage` reports `HELD_UP`. On ten cores a long outage passes.
 A feed that resumes 150 ticks back has 1.25 s from when its server first takes a query.
@@ -64,7 +64,7 @@ In those seconds 30 to 45 threads want the four cores, so every step takes ten t
 | Compiled code | 3.5 |
 | The kernel and the JVM | 7.5 |
 
-These four changes were first kept as a patch, since the test showed no gain from them. The first three are now in the product, and the fourth is `benchmarks/newer-checkpoint.patch`.
+The first three of these changes are in `benchmarks/one-batch-backlog.patch`, and the fourth in `newer-checkpoint.patch`, with their tests. They are not in the product, since the test does not pass with them.
 
 | Change | Its own gain |
 | --- | --- |
@@ -105,7 +105,7 @@ Timers' code runs 4 to 40 times a second, and the JVM first notices a method aft
 
 ## On cores of its own
 
-"The test showed no gain" was the host's doing. We gave each run four virtual cores that nothing else used, on a host that was otherwise busy, and ran old and new side by side.
+A full host had hidden what those changes do. We gave each run four virtual cores of its own, on a host that was otherwise busy.
 We also timed each stream's backlog from the history, since one run's verdict says little.
 
 **No single cost fills the cores.** About 100 requests a second keep all four busy for 30 s after a restart. By async-profiler, 10 to 25 s after the start:
@@ -134,13 +134,15 @@ Noticing sooner only moves the time into the quick compiler. The last row still 
 
 | Seed 31 | Median backlog, s | Each run's slowest, s | Streams over 1.25 s | Runs that passed |
 | --- | ---: | --- | ---: | ---: |
-| Before | 0.97 | 1.92, 2.19, 1.15 | 6 of 21 | 1 of 3 |
-| All four changes | 0.46 | 0.53, 1.41 | 1 of 14 | 1 of 2 |
+| Without them | 0.97 | 1.92, 2.19, 1.15 | 6 of 21 | 1 of 3 |
+| All four changes, beside the last two of those | 0.46 | 0.53, 1.41 | 1 of 14 | 1 of 2 |
+| The first three, on later code and with nothing beside them to compare | 0.7 | 1.46, 1.37, 1.18 | 2 of 21 | 0 of 3 |
 
-No run had `NO_RECOVERY`: each was well 21 to 26 s after the outage. That was seen only on a full host.
+No run had `NO_RECOVERY`: each was well 21 to 27 s after the outage. That was seen only on a full host.
 
-A guess that ticks are blank sizes their batch. It does not size the room for encoding them, which goes by the results that have come.
+After the first pair we took the patch for the cure, and brought it up to date. It does shorten the usual backlog. But the limit is on the slowest event of a run, and that gained too little for 500 lines on the way out, so it stays a patch.
 
-**What stands in the way.** The backlog is still about a megabyte of JSON. In the run that failed, its first events came after 0.66 s and the rest over 0.75 s, while other servers' streams took 0.1 s for theirs.
+**What stands in the way.** One batch still takes 0.2 to 1.1 s to its first event, and up to 0.8 s more to its last, where other streams of the same moment take 0.1 s. We did not tell the server's writing from the test's reading.
+Nor is it only the long backlog. The last run's one breach came after `majority-down`, 22 ticks into a resume, at 1.34 s.
 
-**Tests.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore` and `OutageBacklogTest`.
+**Test.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore`.

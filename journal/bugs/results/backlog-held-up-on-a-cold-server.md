@@ -21,7 +21,8 @@ With all four, that command and `all-down-one-late` each passed in one run. The 
 In a later run of each, `old-generation` passed, and the first command failed by 8 ms. One stream's last 42 ticks came 514 ms after the batch before. Another server, which such a batch asks for results, stood still for 374 ms of that.
 One more run of that command, at e4a273fd, passed.
 [Later changes](../../fixed-cost.md#the-fault-test) made it two batches, and the command still passes only at times.
-It is now [one batch, whose blank ticks are encoded once](../../backlog-on-busy-cores.md#on-cores-of-its-own), and takes half as long. A slow server can still pass the limit, and on a full host the command also fails with `NO_RECOVERY`. No test asserts speed.
+[A cheaper backlog in one batch, and a lower priority for the compilers](../../backlog-on-busy-cores.md#a-tenth-of-a-core), did not make it pass. On a full host it also fails with `NO_RECOVERY`. No test asserts speed.
+[On cores of its own](../../backlog-on-busy-cores.md#on-cores-of-its-own) it passed 1 run of 3, and always recovered. Compiling sooner gained nothing.
 
-**Tests.** `OutageBacklogTest`, `LargeEventsTest.aColdServerGivesABacklogWithinTheFaultTestsLimit`, `ManualStreamsTest.aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady`, `LiveStreamsTest.aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm` and `LiveStreamsTest.aServerThatIsStartingTakesNoStreamWhileItsQueriesAreBeingReplayed`.
+**Tests.** `LargeEventsTest.aColdServerGivesABacklogWithinTheFaultTestsLimit`, `ManualStreamsTest.aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady`, `LiveStreamsTest.aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm` and `LiveStreamsTest.aServerThatIsStartingTakesNoStreamWhileItsQueriesAreBeingReplayed`.
 `BusyStartTest`, expected to fail, gives simulated servers such stops whenever a stream opens, which is far more often than real ones have them.

@@ -82,19 +82,6 @@ public final class QueryList extends AbstractList<StandingQuery> implements Rand
         return firstTick(index) <= tick && tick <= rows[index * FIELDS + LAST_TICK];
     }
 
-    /** The last tick, from this one on, that the same queries cover. */
-    public long unchangedThrough(long tick) {
-        long through = Long.MAX_VALUE;
-        for (int at = 0; at < rows.length; at += FIELDS) {
-            if (rows[at + FIRST_TICK] > tick) {
-                through = Math.min(through, rows[at + FIRST_TICK] - 1);
-            } else if (rows[at + LAST_TICK] >= tick) {
-                through = Math.min(through, rows[at + LAST_TICK]);
-            }
-        }
-        return through;
-    }
-
     public int k(int index) {
         return (int) rows[index * FIELDS + K];
     }

@@ -34,6 +34,7 @@ final class DeliveryBatch implements EventMaker.Batch {
     private final StreamOutbox outbox;
     private final EventRoom room;
     private final EventMaker maker;
+    private final boolean lost;
     private final NameLookups names;
     private final long startMillis;
     private final Map<Long, TickNames> tickNames = new ConcurrentHashMap<>();
@@ -53,7 +54,10 @@ final class DeliveryBatch implements EventMaker.Batch {
     /** Steps under way: one for collecting, and one for each load whose writes have not all begun. */
     private int steps = 1;
 
-    /** @param onEnd is run when all of the batch's writes have begun */
+    /**
+     * @param lost whether no server has any result for these ticks, so that none is asked
+     * @param onEnd is run when all of the batch's writes have begun
+     */
     DeliveryBatch(
             Streams.Parts parts,
             StreamOutbox outbox,
@@ -61,6 +65,7 @@ final class DeliveryBatch implements EventMaker.Batch {
             NameLookups names,
             Executor workers,
             long fromTick,
+            boolean lost,
             Runnable onEnd) {
         this.workers = workers;
         this.parts = parts;
@@ -69,12 +74,13 @@ final class DeliveryBatch implements EventMaker.Batch {
         this.names = names;
         startMillis = parts.liveness().nowMillis();
         this.fromTick = fromTick;
+        this.lost = lost;
         this.onEnd = onEnd;
-        maker = new EventMaker(parts, outbox.room, room.mostEventBytes(), names, workers, this);
+        maker = new EventMaker(parts, outbox.room, room.mostEventBytes(), names, workers, lost, this);
     }
 
-    void start(List<Subscriber> streams, int mostTicks, Blanks blanks, Admission admission) {
-        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, blanks), order -> {
+    void start(List<Subscriber> streams, int mostTicks, Admission admission) {
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
             if (!admission.admits(order)) {
                 order.shares().forEach(DeliveryBatch::tellStreams);
                 stepsEnded(1);
@@ -84,12 +90,10 @@ final class DeliveryBatch implements EventMaker.Batch {
             ticks = LongStream.range(fromTick, fromTick + order.ticks())
                     .mapToObj(tick -> new TickResults(tick, order.queries()))
                     .toList();
-            int lost = (int) ticks.stream()
-                    .takeWhile(tick -> tick.tick() <= blanks.lostThrough())
-                    .count();
-            ticks.subList(0, lost).forEach(TickResults::end);
-            if (lost < ticks.size() && order.queries().size() > 0) {
-                parts.source().collect(ticks.subList(lost, ticks.size()), this::release);
+            if (lost) {
+                ticks.forEach(TickResults::end);
+            } else if (order.queries().size() > 0) {
+                parts.source().collect(ticks, this::release);
                 lookUpNamesEarly();
                 stopWaitingInTime();
             }
@@ -194,7 +198,7 @@ final class DeliveryBatch implements EventMaker.Batch {
         pending.subList(left, pending.size()).clear();
         steps += loads.size();
         maker.make(loads);
-        if (ticks.getLast().isPutOff()) {
+        if (first.isPutOff()) {
             pending.forEach(parcel -> parcel.share.streams().forEach(outbox::putOff));
             pending.clear();
         }
@@ -215,7 +219,7 @@ final class DeliveryBatch implements EventMaker.Batch {
     }
 
     private boolean isFinal(Parcel parcel) {
-        for (Order.Line line : parcel.lines.reversed()) {
+        for (Order.Line line : parcel.lines) {
             if (!resultsOf(line).areFinal(line.places())) {
                 return false;
             }
@@ -228,42 +232,17 @@ final class DeliveryBatch implements EventMaker.Batch {
     }
 
     @Override
-    public boolean isBlank(Order.Line line) {
-        return resultsOf(line).isBlank();
-    }
-
-    /** The ticks of an outage share one array of records, which tells the encoder that it may copy its work. */
-    @Override
-    public void addDrafts(Load load, List<EventDraft> drafts) {
-        Order.Share share = load.share();
-        PackedEvent event = null;
-        for (int i = 0; i < load.lines().size(); i++) {
-            Order.Line line = load.lines().get(i);
-            event = event != null && repeats(line, load.lines().get(i - 1))
-                    ? ofSubject(event.repeatedAt(line.tick(), deadlineOf(line), line.started()), share, line)
-                    : pack(share, line);
-            drafts.add(draft(event, share, line));
-        }
-    }
-
-    /** Lines of the same queries share one array. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean repeats(Order.Line line, Order.Line before) {
-        return line.places() == before.places() && resultsOf(line).isBlankLike(resultsOf(before));
+    public EventDraft draft(Load load, Order.Line line) {
+        return draft(pack(load.share(), line), load.share(), line);
     }
 
     private PackedEvent pack(Order.Share share, Order.Line line) {
-        return ofSubject(resultsOf(line).pack(line.places(), deadlineOf(line), line.started()), share, line);
-    }
-
-    private long deadlineOf(Order.Line line) {
         Schedule schedule = parts.schedule();
-        return schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
-    }
-
-    private PackedEvent ofSubject(PackedEvent event, Order.Share share, Order.Line line) {
+        long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
+        TickResults results = resultsOf(line);
+        PackedEvent event = results.pack(line.places(), deadline, line.started());
         return share.kind().subject() instanceof Subject.Feed
-                ? event.ofFeed(line.partial(), resultsOf(line).positions())
+                ? event.ofFeed(line.partial(), results.positions())
                 : event;
     }
 

@@ -26,10 +26,6 @@ final class EncodedEvents {
                     incomplete + other.incomplete);
         }
 
-        Tally dueAt(long millis) {
-            return new Tally(millis, exact, noPath, late, incomplete);
-        }
-
         Tally madeLate() {
             return new Tally(deadlineMillis, 0, 0, exact + noPath + late, incomplete);
         }
@@ -59,17 +55,6 @@ final class EncodedEvents {
         /** As they count if that last piece has been marked. */
         List<Tally> talliesIfLate() {
             return tallies.stream().map(Tally::madeLate).toList();
-        }
-    }
-
-    /** An event, and the form in which it goes. */
-    private record Sent(PackedEvent event, boolean late, PackedEvent form, Tally tally) {
-        static Sent of(PackedEvent event, boolean late, @Nullable Sent before) {
-            if (before != null && before.late && late && event.repeats(before.event)) {
-                return new Sent(event, true, event.lateLike(before.form), before.tally.dueAt(event.deadlineMillis()));
-            }
-            PackedEvent form = late ? event.late() : event;
-            return new Sent(event, late, form, Tally.of(form));
         }
     }
 
@@ -196,23 +181,22 @@ final class EncodedEvents {
         List<Tally> tallies = new ArrayList<>(events.size());
         long trueAfter = FeedEvent.NO_DEADLINE;
         long trueUntil = Long.MAX_VALUE;
-        SubscriptionRequest subscription = streams.getFirst().subscription;
-        Format.Encoder encoder = format().new Encoder(out);
-        Sent sent = null;
         for (PackedEvent event : events) {
             boolean late = event.isLateAt(nowMillis);
             trueAfter = late ? event.deadlineMillis() : trueAfter;
-            sent = Sent.of(event, late, sent);
+            PackedEvent sent = late ? event.late() : event;
             if (event.results() > 0 || !earlier.equals(Tally.NONE)) {
                 if (!isEarly) {
-                    tallies.add(sent.tally.plus(late ? earlier.madeLate() : earlier));
+                    tallies.add(Tally.of(sent).plus(late ? earlier.madeLate() : earlier));
                 }
                 if (!late && event.deadlineMillis() != FeedEvent.NO_DEADLINE) {
                     trueUntil = Math.min(trueUntil, event.deadlineMillis());
                 }
             }
             lastStart = out.size();
-            encoder.add(subscription.shown(sent.form), isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST);
+            streams.getFirst()
+                    .subscription
+                    .encode(sent, isEarly ? Kind.EARLY : late ? Kind.LAST_AND_LATE : Kind.LAST, out);
         }
         boolean endsApart = format() == Format.BINARY_IN_PIECES
                 && !isEarly

@@ -13,10 +13,7 @@ final class EventMaker {
     /** What it works for. */
     interface Batch {
         /** On a worker. */
-        void addDrafts(Load load, List<EventDraft> drafts);
-
-        /** Whether no result has come for its tick. The line's own word is only a guess. */
-        boolean isBlank(Order.Line line);
+        EventDraft draft(Load load, Order.Line line);
 
         /** On a worker. */
         long namesUntilMillis();
@@ -36,6 +33,7 @@ final class EventMaker {
     private final long mostBytes;
     private final NameLookups names;
     private final Executor workers;
+    private final boolean lost;
     private final Batch batch;
 
     EventMaker(
@@ -44,12 +42,14 @@ final class EventMaker {
             long mostEventBytes,
             NameLookups names,
             Executor workers,
+            boolean lost,
             Batch batch) {
         this.parts = parts;
         this.room = room;
         mostBytes = COPIES * mostEventBytes;
         this.names = names;
         this.workers = workers;
+        this.lost = lost;
         this.batch = batch;
     }
 
@@ -60,7 +60,7 @@ final class EventMaker {
         long weight = 0;
         long bytes = 0;
         for (Load load : loads) {
-            long more = COPIES * load.bytes(batch::isBlank, nameLength);
+            long more = COPIES * load.bytes(lost, nameLength);
             if (!group.isEmpty() && (weight >= Order.WRITE_WEIGHT || bytes + more > room.smallBytes() / 2)) {
                 await(group, bytes, false);
                 group = new ArrayList<>();
@@ -118,8 +118,8 @@ final class EventMaker {
 
         void name() {
             for (Load load : group) {
-                batch.addDrafts(load, drafts);
-                plainBytes += load.bytes(batch::isBlank, 0);
+                load.lines().forEach(line -> drafts.add(batch.draft(load, line)));
+                plainBytes += load.bytes(lost, 0);
             }
             names.fill(
                     drafts,
@@ -147,7 +147,7 @@ final class EventMaker {
                 from += own.size();
                 encoded.add(new EncodedEvents(
                         List.copyOf(own), load.share().streams(), load.parcel().sent, load.isEarly()));
-                bytes += encoded.getLast().reserve(load.bytes(batch::isBlank, 0));
+                bytes += encoded.getLast().reserve(load.bytes(lost, 0));
             }
             if (hasRoomFor(bytes)) {
                 encode(encoded);

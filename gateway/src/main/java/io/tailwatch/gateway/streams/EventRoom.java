@@ -43,15 +43,15 @@ final class EventRoom {
     }
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */
-    List<Order.Share> refused(Order order) {
+    List<Order.Share> refused(Order order, boolean lost) {
         return order.bytes() <= mostEventBytes
                 ? List.of()
-                : order.shares().stream().filter(this::refuses).toList();
+                : order.shares().stream().filter(share -> refuses(share, lost)).toList();
     }
 
-    private boolean refuses(Order.Share share) {
+    private boolean refuses(Order.Share share, boolean lost) {
         for (Order.Line line : share.lines()) {
-            if (share.bytesOf(line, line.blank()) > mostEventBytes) {
+            if (share.bytesOf(line, lost) > mostEventBytes) {
                 noteTooLarge(share.kind(), line.tick());
                 return true;
             }

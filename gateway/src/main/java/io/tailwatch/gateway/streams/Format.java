@@ -8,7 +8,6 @@ import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.PackedEvent;
 import io.tailwatch.model.wire.ResultJsonWriter;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** How events are framed on the wire. */
 public enum Format {
@@ -40,35 +39,23 @@ public enum Format {
         return weight * (isBinary() ? BINARY_BYTES_PER_MATCH : JSON_BYTES_PER_MATCH);
     }
 
-    /** Writes consecutive events of one subject. */
-    final class Encoder {
-        private final ByteWriter out;
-        private @Nullable ResultJsonWriter last;
-
-        Encoder(ByteWriter out) {
-            this.out = out;
+    /** @param piece which of its event it is. Only one form has any but the last. */
+    void encode(PackedEvent event, FeedPieces.Kind piece, ByteWriter out) {
+        switch (this) {
+            case QUERY_EVENTS -> serverSent(event, out, ResultJsonWriter::queryEvent);
+            case FEED_EVENTS -> serverSent(event, out, ResultJsonWriter::feedEvent);
+            case BINARY_IN_PIECES -> FeedPieces.write(event, piece, out);
+            case BINARY -> FeedCodec.write(event, out);
+            case BINARY_V3 -> FeedCodec.writeV3(event, out);
+            case BINARY_V2 -> FeedCodec.writeV2(event, out);
+            case BINARY_V1 -> FeedCodec.writeV1(event, out);
         }
+    }
 
-        /** @param piece which of its event it is. Only one form has any but the last. */
-        void add(PackedEvent event, FeedPieces.Kind piece) {
-            switch (Format.this) {
-                case QUERY_EVENTS -> serverSent(event, ResultJsonWriter::queryEvent);
-                case FEED_EVENTS -> serverSent(event, writer -> writer.feedEvent(last));
-                case BINARY_IN_PIECES -> FeedPieces.write(event, piece, out);
-                case BINARY -> FeedCodec.write(event, out);
-                case BINARY_V3 -> FeedCodec.writeV3(event, out);
-                case BINARY_V2 -> FeedCodec.writeV2(event, out);
-                case BINARY_V1 -> FeedCodec.writeV1(event, out);
-            }
-        }
-
-        private void serverSent(PackedEvent event, Consumer<ResultJsonWriter> data) {
-            byte[] head = ("id: " + event.tick() + "\ndata: ").getBytes(UTF_8);
-            var writer = new ResultJsonWriter(event, out.raw(head, 0, head.length));
-            data.accept(writer);
-            last = writer;
-            out.raw(EVENT_END, 0, EVENT_END.length);
-        }
+    private static void serverSent(PackedEvent event, ByteWriter out, Consumer<ResultJsonWriter> data) {
+        byte[] head = ("id: " + event.tick() + "\ndata: ").getBytes(UTF_8);
+        data.accept(new ResultJsonWriter(event, out.raw(head, 0, head.length)));
+        out.raw(EVENT_END, 0, EVENT_END.length);
     }
 
     /** With no blank line after the comment, for which some libraries deliver an empty message. */

@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.streams;
 
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Some of a parcel's lines on their way to one write: all that are left, or an early piece. */
 record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {
@@ -18,12 +17,10 @@ record Load(Parcel parcel, List<Order.Line> lines, boolean isEarly) {
     }
 
     /** About what its events take once they are encoded, if their matches' names have that length. */
-    long bytes(Predicate<Order.Line> isBlank, int nameLength) {
-        long bytes = 0;
+    long bytes(boolean lost, int nameLength) {
+        long bytes = lost || !share().kind().namesVehicles() ? 0 : nameLength * weight();
         for (Order.Line line : lines) {
-            boolean blank = isBlank.test(line);
-            bytes += share().bytesOf(line, blank);
-            bytes += blank || !share().kind().namesVehicles() ? 0 : (long) nameLength * line.weight();
+            bytes += share().bytesOf(line, lost);
         }
         return bytes;
     }

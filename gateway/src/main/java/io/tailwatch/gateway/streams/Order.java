@@ -38,28 +38,15 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
-     * @param blank whether its results are expected to be missing, and so to have no matches
      */
-    record Line(
-            long tick,
-            NamedQueries named,
-            int[] places,
-            List<Long> started,
-            int weight,
-            boolean partial,
-            boolean blank) {
-        /** For a later tick of the same queries. */
-        Line repeatedAt(long later, boolean isPartial, Blanks blanks) {
-            return new Line(later, named, places, List.of(), weight, isPartial, blanks.include(later, weight));
-        }
-    }
+    record Line(long tick, NamedQueries named, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
 
-        /** A result without matches takes about as much as one match. */
-        long bytesOf(Line line, boolean blank) {
-            return kind.format.bytesOf(blank ? line.places.length : line.weight);
+        /** A lost tick's results have no matches, and each takes about as much as one. */
+        long bytesOf(Line line, boolean lost) {
+            return kind.format.bytesOf(lost ? line.places.length : line.weight);
         }
     }
 
@@ -95,7 +82,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * Takes fewer ticks than are wanted if they prove heavy, or slow to sort out, as a large feed's are even when they are empty. No stream
      * changes meanwhile, as each is in this batch alone.
      */
-    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, Blanks blanks) {
+    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream ->
                 byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1)).add(stream));
@@ -114,7 +101,6 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
 
         long sortedEachTick = candidates.stream().mapToLong(List::size).sum();
         long restoredAt = book.restoredAt();
-        long[] unchangedThrough = new long[shares.size()];
         int ticks = 0;
         long bytes = 0;
         for (long weight = 0;
@@ -123,28 +109,17 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
             for (int i = 0; i < shares.size(); i++) {
                 Share share = shares.get(i);
                 Subject subject = share.kind.subject;
-                long tick = fromTick + ticks;
-                if (share.lines.size() < ticks) {
-                    continue;
+                int[] event = covering(candidates.get(i), fromTick + ticks);
+                if (share.lines.size() == ticks && !(event.length == 0 && subject instanceof Subject.Single)) {
+                    // Asked after the queries, so that it covers any that were forgotten meanwhile.
+                    boolean partial = subject instanceof Subject.Feed
+                            && (fromTick + ticks <= book.forgottenThrough() || fromTick + ticks < restoredAt);
+                    boolean allStart =
+                            restoredAt > 0 && fromTick + ticks == Math.max(restoredAt, subject.restartTick());
+                    share.lines.add(line(candidates.get(i), event, fromTick + ticks, queries, partial, allStart));
+                    weight += lost ? (long) RESULT_WEIGHT * event.length : share.lines.getLast().weight;
+                    bytes += share.bytesOf(share.lines.getLast(), lost);
                 }
-                boolean allStart = restoredAt > 0 && tick == Math.max(restoredAt, subject.restartTick());
-                // Asked after the queries, so that it covers any that were forgotten meanwhile.
-                boolean partial =
-                        subject instanceof Subject.Feed && (tick <= book.forgottenThrough() || tick < restoredAt);
-                Line line;
-                if (ticks > 0 && tick <= unchangedThrough[i] && !allStart) {
-                    line = share.lines.getLast().repeatedAt(tick, partial, blanks);
-                } else {
-                    int[] event = covering(candidates.get(i), tick);
-                    if (event.length == 0 && subject instanceof Subject.Single) {
-                        continue;
-                    }
-                    line = line(candidates.get(i), event, tick, queries, partial, allStart, blanks);
-                    unchangedThrough[i] = mostTicks > 1 ? candidates.get(i).unchangedThrough(tick) : tick;
-                }
-                share.lines.add(line);
-                weight += line.blank ? (long) RESULT_WEIGHT * line.places.length : line.weight;
-                bytes += share.bytesOf(line, line.blank);
             }
         }
         return new Order(ticks, queries, shares, bytes);
@@ -162,13 +137,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     }
 
     private static Line line(
-            QueryList candidates,
-            int[] event,
-            long tick,
-            WantedQueries queries,
-            boolean partial,
-            boolean allStart,
-            Blanks blanks) {
+            QueryList candidates, int[] event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
         long[] ids = new long[event.length];
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
@@ -179,13 +148,6 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 started.add(ids[i]);
             }
         }
-        return new Line(
-                tick,
-                NamedQueries.of(candidates, event),
-                queries.addAll(ids),
-                started,
-                weight,
-                partial,
-                blanks.include(tick, weight));
+        return new Line(tick, NamedQueries.of(candidates, event), queries.addAll(ids), started, weight, partial);
     }
 }

@@ -53,6 +53,6 @@ final class Parcel {
         }
         NamedQueries named = line.named().only(indexes.toIntArray());
         int weight = (int) ((long) line.weight() * places.length / line.places().length);
-        return new Order.Line(line.tick(), named, places, started, weight, line.partial(), line.blank());
+        return new Order.Line(line.tick(), named, places, started, weight, line.partial());
     }
 }

@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.FeedPieces;
 import io.tailwatch.model.wire.PackedEvent;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,8 @@ public record SubscriptionRequest(
                 subject, format, OptionalLong.of(tick), keepAliveMillis, seesVehicleNames, aliases);
     }
 
-    /** With only what this subscriber may see. */
-    PackedEvent shown(PackedEvent event) {
-        return aliases == null ? event : aliases.applyTo(event);
+    /** As {@link Format#encode}, with only what this subscriber may see. */
+    void encode(PackedEvent event, FeedPieces.Kind piece, ByteWriter out) {
+        format.encode(aliases == null ? event : aliases.applyTo(event), piece, out);
     }
 }

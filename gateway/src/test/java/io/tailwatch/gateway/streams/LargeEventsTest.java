@@ -66,8 +66,7 @@ class LargeEventsTest {
         var subscription =
                 new SubscriptionRequest(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), START - 12, 0));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, Blanks.NONE)
-                        .ticks())
+        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false).ticks())
                 .isOne();
     }
 
@@ -91,11 +90,11 @@ class LargeEventsTest {
         var gateway = new SteppedGateway(ON_HEAP);
         var subscription = new SubscriptionRequest(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), 0, 0));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, Blanks.ALL)
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true)
                         .ticks())
                 .isEqualTo(512);
         gateway.add("a", 1, LongStream.range(0, 30_000));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, Blanks.ALL)
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true)
                         .ticks())
                 .isBetween(1, 10);
     }

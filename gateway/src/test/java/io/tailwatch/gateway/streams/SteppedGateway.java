@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.model.FeedEvent;
@@ -214,7 +212,7 @@ final class SteppedGateway {
         }
         Loop loop = time.newLoop("streams");
         ResultCollector collector = new ResultCollector(
-                loop, schedule, gateway, livenessOf(0), () -> published, rewound::add, _ -> teams, () -> 1);
+                loop, schedule, gateway, cluster, () -> published, rewound::add, _ -> teams, () -> 1);
         streams = new Streams(
                 platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
@@ -229,7 +227,7 @@ final class SteppedGateway {
                 Liveness.class.getClassLoader(),
                 new Class<?>[] {Liveness.class},
                 (_, method, arguments) -> switch (method.getName()) {
-                    case "announce", "gossip" -> method.invoke(cluster, server + " " + arguments[0], arguments[1]);
+                    case "announce" -> method.invoke(cluster, server + " " + arguments[0], arguments[1]);
                     case "announced" -> method.invoke(cluster, server, arguments[0] + " " + arguments[1]);
                     default -> method.invoke(cluster, arguments);
                 });
@@ -333,11 +331,6 @@ final class SteppedGateway {
         return client;
     }
 
-    /** Its events are kept as text. */
-    Client textFeed(String name, long from) {
-        return open(new Subject.Feed(name), Format.FEED_EVENTS, from);
-    }
-
     Client feedInPieces(String name, long from) {
         return open(new Subject.Feed(name), Format.BINARY_IN_PIECES, from);
     }
@@ -348,7 +341,6 @@ final class SteppedGateway {
 
     private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
-        client.isText = !format.isBinary();
         client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
         var _ = streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
@@ -361,8 +353,6 @@ final class SteppedGateway {
         final List<Long> receivedMillis = new ArrayList<>();
         final List<Integer> frameBytes = new ArrayList<>();
         private @Nullable FeedPieces pieces;
-        final StringBuilder text = new StringBuilder();
-        private boolean isText;
         boolean reads = true;
         long delayMillis;
 
@@ -413,9 +403,6 @@ final class SteppedGateway {
 
         private void take(ByteBuffer frames, Write write) {
             frames.order(ByteOrder.LITTLE_ENDIAN);
-            if (isText) {
-                text.append(UTF_8.decode(frames));
-            }
             while (reads && frames.hasRemaining()) {
                 byte[] payload = new byte[frames.getInt()];
                 frames.get(payload);

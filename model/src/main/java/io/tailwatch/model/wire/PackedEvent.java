@@ -88,11 +88,6 @@ public record PackedEvent(
         return deadlineMillis != FeedEvent.NO_DEADLINE && millis > deadlineMillis;
     }
 
-    /** As {@link #late()}, for one that {@link #repeats} an event which has become this other. */
-    public PackedEvent lateLike(PackedEvent other) {
-        return new PackedEvent(tick, deadlineMillis, other.records, starts, started, partial, positions, names);
-    }
-
     /** This event as it reads after its deadline. */
     public PackedEvent late() {
         byte[] late = records.clone();
@@ -110,18 +105,6 @@ public record PackedEvent(
         byte[] marked = records.clone();
         results.stream().forEach(result -> ResultCodec.markIncomplete(marked, starts[result]));
         return new PackedEvent(tick, deadlineMillis, marked, starts, started, partial, positions, names);
-    }
-
-    /** The same results in another tick. */
-    public PackedEvent repeatedAt(long otherTick, long otherDeadlineMillis, List<Long> otherStarted) {
-        return new PackedEvent(
-                otherTick, otherDeadlineMillis, records, starts, otherStarted, partial, positions, names);
-    }
-
-    /** Whether its results are known to be that one's, without a look at them. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean repeats(PackedEvent other) {
-        return records == other.records && names == other.names;
     }
 
     /** With what only a feed is told. */

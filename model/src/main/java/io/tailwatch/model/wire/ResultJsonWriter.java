@@ -48,19 +48,11 @@ public final class ResultJsonWriter {
     /** So many times the size of its records. A large feed would otherwise be copied as it grows. */
     private static final int USUAL_GROWTH = 9;
 
-    private static final int[] NO_OFFSETS = {};
-
     private final PackedEvent event;
     private final ByteReader in;
     private final ByteReader vehicleNames;
     private final ByteWriter out;
     private int nextResult;
-
-    // Where a feed's results are in the buffer, and each one's tick in them. Only an event that repeats another notes
-    // the ticks.
-    private int resultsAt;
-    private int resultsLength;
-    private int[] tickOffsets = NO_OFFSETS;
 
     public ResultJsonWriter(PackedEvent event, ByteWriter out) {
         this.event = event;
@@ -83,16 +75,6 @@ public final class ResultJsonWriter {
     }
 
     public void feedEvent() {
-        feedEvent(null);
-    }
-
-    /**
-     * The ticks of an outage differ only in their numbers, and a server that has just started writes hundreds. See
-     * journal/backlog-on-busy-cores.md.
-     *
-     * @param before what wrote an earlier event of the feed, which must still be in this writer's buffer
-     */
-    public void feedEvent(@Nullable ResultJsonWriter before) {
         long usualBytes = (long) USUAL_GROWTH * event.records().length + 2L * vehicleNames.array().length;
         out.reserve((int) Math.min(Integer.MAX_VALUE / 2, usualBytes));
         put(FEED_TICK);
@@ -101,37 +83,14 @@ public final class ResultJsonWriter {
         put(POSITIONS);
         numberUnless(FeedEvent.UNCOUNTED, event.positions());
         put(RESULTS);
-        resultsAt = out.size();
-        boolean repeats = before != null && event.repeats(before.event);
-        if (before == null || !repeats || !copyResultsOf(before)) {
-            tickOffsets = repeats ? new int[event.results()] : NO_OFFSETS;
-            for (int i = 0; i < event.results(); i++) {
-                if (i > 0) {
-                    put(',');
-                }
-                result();
+        for (int i = 0; i < event.results(); i++) {
+            if (i > 0) {
+                put(',');
             }
+            result();
         }
-        resultsLength = out.size() - resultsAt;
         put(']');
         put('}');
-    }
-
-    /** Says whether it could. */
-    private boolean copyResultsOf(ResultJsonWriter before) {
-        byte[] tick = Long.toString(event.tick()).getBytes(US_ASCII);
-        if (before.tickOffsets.length == 0
-                || tick.length != Long.toString(before.event.tick()).length()) {
-            return false;
-        }
-        tickOffsets = before.tickOffsets;
-        int at = out.extend(before.resultsLength);
-        byte[] json = out.array();
-        System.arraycopy(json, before.resultsAt, json, at, before.resultsLength);
-        for (int offset : tickOffsets) {
-            System.arraycopy(tick, 0, json, at + offset, tick.length);
-        }
-        return true;
     }
 
     private void eventFields() {
@@ -162,11 +121,7 @@ public final class ResultJsonWriter {
         QueryNames names = event.names().ofResult(nextResult++);
         at = name(RIDER_NAME, names.rider(), name(QUERY_NAME, names.query(), at));
         json = out.array();
-        at = put(TICK, json, at);
-        if (tickOffsets.length > 0) {
-            tickOffsets[nextResult - 1] = at - resultsAt;
-        }
-        at = NumberOutput.outputLong(event.tick(), json, at);
+        at = NumberOutput.outputLong(event.tick(), json, put(TICK, json, at));
         at = put(status, json, at);
         at = riderSilentTicks == Result.NOT_LIVE
                 ? put(NULL, json, at)

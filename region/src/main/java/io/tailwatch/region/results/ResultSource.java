@@ -15,9 +15,4 @@ public interface ResultSource {
     default long lostThrough(long tick) {
         return tick - 1;
     }
-
-    /** Up to this tick no server seems to have any result. That may size a batch, but the servers must still be asked. */
-    default long blankThrough() {
-        return -1;
-    }
 }

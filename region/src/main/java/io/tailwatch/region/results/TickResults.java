@@ -219,13 +219,9 @@ public final class TickResults {
         return ended || putOff;
     }
 
-    boolean wasSearched() {
-        return !searches.isEmpty();
-    }
-
     /** Whether the tick is known to have been searched, and some of what was found is not here. */
     boolean lacksParts() {
-        return wasSearched() && !isFull();
+        return !searches.isEmpty() && !isFull();
     }
 
     /** Whether every query has been answered, or given up by every team, or has a rider that no region holds. */
@@ -304,16 +300,6 @@ public final class TickResults {
             }
         }
         return new PackedEvent(tick, deadlineMillis, out.toArray(), startsInEvent, started);
-    }
-
-    /** Whether no result has come. */
-    public boolean isBlank() {
-        return recordCount == 0;
-    }
-
-    /** Whether neither has any result, and both would pack the same in its place. They must be final. */
-    public boolean isBlankLike(TickResults other) {
-        return isBlank() && other.isBlank() && everyRegionWhole == other.everyRegionWhole;
     }
 
     private int touch(long record) {
