@@ -26,6 +26,7 @@ final class Following {
     final List<Task> tasks = new ArrayList<>();
     final List<SeriesWriter> writers = new ArrayList<>();
     final ArchiveFolder folder;
+    private final List<ShardFollower> shards = new ArrayList<>();
     private final AtomicInteger endedTasks = new AtomicInteger();
 
     Following(Archive archive, ClusterDiscovery.Sighting seen, Report report, InstantSource clock) throws IOException {
@@ -45,17 +46,23 @@ final class Following {
         AtomicLong newest = new AtomicLong(-1);
         LongConsumer onTick = tick -> {
             if (newest.getAndAccumulate(tick, Math::max) < tick) {
-                report.advancedTo(tick);
+                report.advancedTo(tick, through());
             }
             queries.hearOf(tick);
         };
         var shared = new Shared(contact, report, clock, onTick, isLater && origin.firstTick() > 0);
         for (int shard = 0; shard < origin.shards(); shard++) {
             ShardFollower follower = new ShardFollower(folder, files, shard, heldThrough, shared);
+            shards.add(follower);
             tasks.add(follower::followThePresent);
             tasks.add(follower::fillHoles);
             writers.addAll(follower.writers());
         }
+    }
+
+    /** The last tick of the shard that is furthest behind. */
+    private long through() {
+        return shards.stream().mapToLong(ShardFollower::next).min().orElseThrow() - 1;
     }
 
     void run(Task task) throws IOException, InterruptedException {
