@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.http.access;
 
 import io.tailwatch.runtime.disk.DurableFiles;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,42 +42,12 @@ final class AuditFiles {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
     private static final int MAX_WRITER_CHARS = 60;
-    private static final int MOST_UNWRITTEN_BYTES = 64 << 10;
 
     /** In place of the dot before a time that no majority had confirmed. */
     private static final String UNCONFIRMED = "@";
 
     /** No handle is kept, since the operator may move the file away. */
-    private final class OpenFile {
-        final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
-        Path path;
-
-        /** For the unwritten lines, if the file has gone. With its old name, the next move would overwrite the first. */
-        Path successor;
-
-        long bytes;
-
-        OpenFile(Path path) throws IOException {
-            this.path = path;
-            successor = path;
-            write();
-        }
-
-        void flush() throws IOException {
-            if (unwritten.size() > 0) {
-                if (!Files.exists(path)) {
-                    DurableFiles.createFolder(folder);
-                    path = successor;
-                }
-                write();
-            }
-        }
-
-        private void write() throws IOException {
-            Files.write(path, unwritten.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-            unwritten.reset();
-        }
-    }
+    private record OpenFile(Path path, long bytes) {}
 
     private record ClosedFile(Path path, String writer, String began, long bytes) {}
 
@@ -120,30 +90,25 @@ final class AuditFiles {
         isTimeConfirmed = isConfirmed;
     }
 
+    /** Hands the line to the system at once, so that it outlives this process, and a failure loses no earlier line. */
     void append(String writer, Instant now, byte[] line) throws IOException {
         endPeriodIfOver(now);
-        OpenFile file = open.get(writer);
-        if (file == null) {
+        byte[] ended = Arrays.copyOf(line, line.length + 1);
+        ended[line.length] = '\n';
+        // A file that fails may end in half a line, so it gets no more.
+        OpenFile file = open.remove(writer);
+        // If one that was moved away got its old name again, the next move would overwrite the first.
+        if (file == null || !Files.exists(file.path)) {
             DurableFiles.createFolder(folder);
             requireRoom(writer);
             awaitsTime |= !isTimeConfirmed;
-            file = new OpenFile(pathFor(writer, now));
-            open.put(writer, file);
-        } else if (file.unwritten.size() == 0) {
-            file.successor = pathFor(writer, now);
+            file = new OpenFile(pathFor(writer, now), 0);
         }
-        file.bytes += line.length + 1;
-        file.unwritten.writeBytes(line);
-        file.unwritten.write('\n');
-        if (file.bytes >= fileBytes) {
-            open.remove(writer);
-            try {
-                file.flush();
-            } finally {
-                deleteOld(now);
-            }
-        } else if (file.unwritten.size() >= MOST_UNWRITTEN_BYTES) {
-            flush(writer);
+        Files.write(file.path, ended, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        if (file.bytes + ended.length < fileBytes) {
+            open.put(writer, new OpenFile(file.path, file.bytes + ended.length));
+        } else {
+            deleteOld(now);
         }
     }
 
@@ -161,19 +126,6 @@ final class AuditFiles {
         }
     }
 
-    /** Hands the writer's lines to the system. A file that fails may end in half a line, so it gets no more. */
-    void flush(String writer) throws IOException {
-        OpenFile file = open.get(writer);
-        if (file != null) {
-            try {
-                file.flush();
-            } catch (IOException e) {
-                open.remove(writer);
-                throw e;
-            }
-        }
-    }
-
     /** A token's name may be any text. One that has to be changed gets a hash, to keep it apart from others. */
     private static String asFileName(String writer) {
         String plain = writer.substring(0, Math.min(writer.length(), MAX_WRITER_CHARS))
@@ -181,31 +133,18 @@ final class AuditFiles {
         return plain.equals(writer) && !plain.isEmpty() ? plain : plain + "~" + Integer.toHexString(writer.hashCode());
     }
 
+    /** Deletes what has grown old, and looks whether room has been made. */
     void flush(Instant now) throws IOException {
         endPeriodIfOver(now);
         if (hasRefused) {
             hasRefused = false;
             deleteOld(now);
         }
-        for (String writer : List.copyOf(open.keySet())) {
-            flush(writer);
-        }
     }
 
-    /** Closes every file, even if one fails. */
-    void close() throws IOException {
-        IOException failure = null;
-        for (OpenFile file : open.values()) {
-            try {
-                file.flush();
-            } catch (IOException e) {
-                failure = e;
-            }
-        }
+    /** Later lines begin new files. */
+    void close() {
         open.clear();
-        if (failure != null) {
-            throw failure;
-        }
     }
 
     private void endPeriodIfOver(Instant now) throws IOException {
@@ -214,11 +153,8 @@ final class AuditFiles {
         }
         periodBegan = now;
         awaitsTime = !isTimeConfirmed;
-        try {
-            close();
-        } finally {
-            deleteOld(now);
-        }
+        close();
+        deleteOld(now);
     }
 
     private void deleteOld(Instant now) throws IOException {

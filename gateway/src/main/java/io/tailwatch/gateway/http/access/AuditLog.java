@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -126,6 +127,7 @@ public final class AuditLog {
     private final Series refused;
     private final Series polls;
     private final HeldLines held = new HeldLines();
+    private final AuditGaps gaps = new AuditGaps();
     private final AuditRoom room;
     private final Loop loop;
     private final Counter lost;
@@ -229,8 +231,7 @@ public final class AuditLog {
                         done,
                         writer,
                         line,
-                        () -> written.complete(attempt(done, appending(writer, Json.write(line)))
-                                && attempt(done, (files, _) -> files.flush(writer))))) {
+                        () -> written.complete(attempt(done, appending(writer, Json.write(line)))))) {
             written.complete(false);
         }
         return written.orTimeout(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {
@@ -269,13 +270,15 @@ public final class AuditLog {
         Series ofSuccess = request.get(IS_POLL, false) ? polls : line.tokenForQuery() == null ? done : byPhones;
         Series series = didNothing ? refused : ofSuccess;
         String writer = writerOf(line);
-        var _ = enqueue(series, writer, line, () -> writeOrHold(series, writer, line));
+        if (!enqueue(series, writer, line, () -> writeOrHold(series, writer, line))) {
+            gaps.add(writer, line);
+        }
     }
 
     private void writeOrHold(Series series, String writer, Line line) {
         byte[] bytes = Json.write(line);
-        if (!attempt(series, appending(writer, bytes)) && series.equals(done)) {
-            held.add(writer, bytes);
+        if (!attempt(series, appending(writer, bytes)) && !(series.equals(done) && held.add(writer, bytes))) {
+            gaps.add(writer, line);
         }
     }
 
@@ -287,7 +290,9 @@ public final class AuditLog {
 
     private void flush(Step step) {
         room.forget();
-        held.offerTo((writer, line) -> failureOf(done, appending(writer, line)) == null);
+        BiPredicate<String, byte[]> disk = (writer, line) -> failureOf(done, appending(writer, line)) == null;
+        held.offerTo(disk);
+        gaps.offerTo(disk);
         for (String writer : List.copyOf(conflictsByWriter.keySet())) {
             Line line = Objects.requireNonNull(conflictsByWriter.remove(writer));
             writeOrHold(done, writer, line);

@@ -14,7 +14,7 @@ final class AuditRoom {
     /** So much is written between two looks at the disk. */
     private static final int STEP_BYTES = 64 << 10;
 
-    /** For the lines in buffers, which a failed write would lose. Later ones can wait instead. */
+    /** So that lines wait whole, and none is cut short by a full volume. */
     private static final int SLACK_BYTES = 4 << 20;
 
     private final Path folder;

@@ -17,12 +17,15 @@ final class HeldLines {
 
     private final Map<String, Share> byWriter = new HashMap<>();
 
-    void add(String writer, byte[] line) {
+    /** False if it is dropped. */
+    boolean add(String writer, byte[] line) {
         Share share = byWriter.computeIfAbsent(writer, _ -> new Share());
-        if (share.bytes + line.length <= MOST_BYTES) {
-            share.lines.add(line);
-            share.bytes += line.length;
+        if (share.bytes + line.length > MOST_BYTES) {
+            return false;
         }
+        share.lines.add(line);
+        share.bytes += line.length;
+        return true;
     }
 
     /** Gives up each writer's lines in order, until one is not taken. */

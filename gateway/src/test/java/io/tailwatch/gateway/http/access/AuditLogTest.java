@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.micrometer.core.instrument.Counter;
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.http.tokens.Tokens;
@@ -296,6 +297,43 @@ class AuditLogTest {
             TestGateway.await(
                     "it is written",
                     () -> lines(api.parts.auditFolder()).toString().contains("/v1/queries/history"));
+        }
+    }
+
+    @Test
+    void aLineIsInItsFileAtOnceSoThatACrashKeepsIt() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        files.append("desk", START, "first".getBytes(UTF_8));
+        files.append("desk", START, "second".getBytes(UTF_8));
+        assertThat(lines(folder)).containsExactly("first", "second");
+    }
+
+    @Test
+    void everyRequestHasALineOrIsCountedInAGap() throws IOException {
+        int requests = HeldLines.MOST_BYTES / 400;
+        String text = "x".repeat(Names.MAX_CHARS);
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            Files.createFile(api.parts.auditFolder());
+            for (int i = 0; i < requests; i++) {
+                assertThat(api.send("PUT", "/v1/queries/" + text, "{'rider':5}").status())
+                        .isEqualTo(200);
+            }
+            Counter failures =
+                    api.parts.registry().get("tailwatch.audit.failures").counter();
+            TestGateway.await("all have failed", () -> failures.count() >= requests);
+
+            Files.delete(api.parts.auditFolder());
+
+            TestGateway.await(
+                    "the gap is written",
+                    () -> lines(api.parts.auditFolder()).stream()
+                            .anyMatch(line -> line.contains("\"lost\"") && line.endsWith("}")));
+            assertThat(lines(api.parts.auditFolder()).stream()
+                            .mapToInt(line -> Json.read(line.getBytes(UTF_8), JsonNode.class)
+                                    .path("lost")
+                                    .asInt(1))
+                            .sum())
+                    .isEqualTo(requests);
         }
     }
 
