@@ -15,5 +15,7 @@ Each block of 1,000 seeds has its own class loader, and its own choice of which 
 **Bounds.** After a search the fuzzer holds what the watch remembers against the true scores: its deferred and tracked candidates, and its hotspot's tally. Seed 3119 finds the old slot in that way.
 The bounds that are computed afresh in each search, of the forest's trees and the trails' outlines, are judged here only by the results, and by their own tests.
 
+With the fixes, seeds 10000 to 19999 passed: 25 million results.
+
 **What it finds,** with both fixes taken out: the old slot in 4 of 240 seeds, and the unsorted layer in 8 of 200 that choose trails on a wide map.
 My first choice of seeds missed the second in 100 such seeds, in a block where only some classes had small thresholds. So CI's seeds are ones that are known to find each.
