@@ -4,6 +4,7 @@ import { ClusterView } from './cluster.js';
 import { byId, complain, showError } from './dom.js';
 import { faultOf } from './ids.js';
 import { IncidentView } from './incident.js';
+import { endLeftovers } from './own.js';
 import { addressOf, RiderView } from './rider.js';
 import { createMap } from './roads.js';
 import { onSignIn } from './signin.js';
@@ -80,4 +81,5 @@ byId('pick').onsubmit = (event) => {
 
 onSignIn(() => start().catch(showError));
 showAddress(false);
+endLeftovers();
 start().catch(showError);

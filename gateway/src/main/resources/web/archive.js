@@ -5,8 +5,12 @@ import { IncidentView, read } from './incident.js';
 import { createMap } from './roads.js';
 import { Refusal, send } from './servers.js';
 import { onSignIn } from './signin.js';
+import { offerMeanings, timeIn } from './times.js';
 
 const ZONE_NOTE = `Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}. The archive records who opens each case.`;
+const TIMES = ['case-from', 'case-until'];
+/** The form as it was sent, for a reload. The case itself is too large to keep, and is asked for again. */
+const ASKED = 'tailwatch-case-1';
 
 let view = null;
 let roads = null;
@@ -28,16 +32,39 @@ async function start() {
   byId('case').hidden = false;
 }
 
-function question() {
+const excluded = () => (byId('case-kind').value === 'rider' ? byId('case-exclude').value.split('\n').map((id) => id.trim()).filter(Boolean) : []);
+
+function question(from, until) {
   const kind = byId('case-kind').value;
-  const timeOf = (id) => new Date(byId(id).value).toISOString();
-  const asked = new URLSearchParams({ [kind]: byId('case-id').value.trim(), from: timeOf('case-from'), until: timeOf('case-until') });
+  const asked = new URLSearchParams({ [kind]: byId('case-id').value.trim(), from, until });
   if (byId('case-partial').checked) asked.set('partial', 'true');
-  if (kind === 'rider') {
-    if (byId('case-trail').checked) asked.set('measure', 'trail');
-    byId('case-exclude').value.split('\n').map((id) => id.trim()).filter(Boolean).forEach((id) => asked.append('exclude', id));
-  }
+  if (kind === 'rider' && byId('case-trail').checked) asked.set('measure', 'trail');
+  excluded().forEach((id) => asked.append('exclude', id));
   return asked;
+}
+
+const fields = () => [...byId('case').querySelectorAll('input, select, textarea')];
+const stateOf = (field) => (field.type === 'checkbox' ? 'checked' : 'value');
+
+function askAgain() {
+  const form = JSON.parse(sessionStorage.getItem(ASKED));
+  if (!form) return;
+  for (const field of fields()) {
+    field[stateOf(field)] = form[field.id];
+    if (TIMES.includes(field.id)) offerMeanings(field.id);
+  }
+  byId('case-kind').onchange();
+  byId('case').requestSubmit();
+}
+
+/** Nothing that was said of one case may stand over the next. */
+function forget() {
+  asking.abort();
+  sessionStorage.removeItem(ASKED);
+  showError(null);
+  complain('case', '');
+  byId('case-save').hidden = true;
+  setText('case-note', ZONE_NOTE);
 }
 
 /** One ride's paths must not stand under another's name, so the old case goes first. */
@@ -50,13 +77,21 @@ function show(text) {
 
 byId('case').onsubmit = async (event) => {
   event.preventDefault();
-  asking.abort();
+  forget();
   const { signal } = (asking = new AbortController());
+  byId('incident-file').value = '';
   show(null);
-  complain('case', '');
+  const [from, until] = TIMES.map(timeIn);
+  complain('case', from.fault ?? until.fault ?? '');
+  if (!from.time || !until.time) return;
+  sessionStorage.setItem(ASKED, JSON.stringify(Object.fromEntries(fields().map((field) => [field.id, field[stateOf(field)]]))));
   setText('case-note', 'Working it out from every vehicle’s positions. In a large city that takes minutes…');
+  const mayBeList = excluded().some((id) => /[,;]/.test(id));
   try {
-    show(await (await send(`v1/case?${question()}`, { signal })).text());
+    show(await (await send(`v1/case?${question(from.time, until.time)}`, { signal })).text());
+    if (mayBeList && byId('incident-warnings').textContent.includes('the excluded vehicle')) {
+      complain('case', 'Each line of “Leave out” is taken as one id. Put each vehicle on a line of its own.');
+    }
   } catch (error) {
     if (signal.aborted) return;
     complain('case', error instanceof Refusal ? error.message : 'The archive did not answer. Try again.');
@@ -68,11 +103,8 @@ byId('case').onsubmit = async (event) => {
 byId('case-kind').onchange = () => {
   byId('case-choices').hidden = byId('case-kind').value !== 'rider';
 };
-byId('incident-file').addEventListener('change', () => {
-  asking.abort();
-  byId('case-save').hidden = true;
-  setText('case-note', ZONE_NOTE);
-});
+TIMES.forEach((id) => byId(id).addEventListener('input', () => offerMeanings(id)));
+byId('incident-file').addEventListener('change', forget);
 
 document.querySelector('nav').hidden = true;
 byId('rider-view').hidden = true;
@@ -80,4 +112,4 @@ byId('incident-view').hidden = false;
 byId('case-kind').onchange();
 setText('case-note', ZONE_NOTE);
 onSignIn(() => start().catch(showError));
-start().catch(showError);
+start().then(askAgain).catch(showError);

@@ -19,9 +19,15 @@ function shareOnTime(loads) {
   return all === 0 ? UNKNOWN : `${Math.floor((10000 * onTime) / all) / 100}%`;
 }
 
-function describe({ count, servers, why }) {
-  const teams = count > 1 ? `${count} teams compute every result: servers ${servers.map((ids) => ids.join(', ')).join(' and ')}.` : 'One team.';
-  return `${teams} No more, since ${why}.`;
+/** A team's map goes on naming a server that is down. */
+function describe({ count, servers: teams, why }, servers, majority) {
+  if (majority === false) return 'With no majority, no team is known to compute results.';
+  const isUp = (id) => servers.some((server) => server.id === id && server.up);
+  const named = (some) => `servers ${some.map((ids) => ids.join(', ')).join(' and ')}`;
+  const whole = teams.filter((ids) => ids.every(isUp));
+  if (whole.length === count) return `${count > 1 ? `${count} teams compute every result: ${named(teams)}.` : 'One team.'} No more, since ${why}.`;
+  const rest = whole.length > 0 ? `${whole.length} of ${count} teams can compute every result: ${named(whole)}.` : 'No team has all its servers.';
+  return `${rest} Not up: ${teams.flat().filter((id) => !isUp(id)).map((id) => `server ${id}`).join(', ')}.`;
 }
 
 export class ClusterView {
@@ -73,8 +79,8 @@ export class ClusterView {
     byId('on-time').textContent = majority === false || leader === null ? UNKNOWN : shareOnTime(counted);
     setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
     setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
-    setText('teams', teams ? describe(teams) : '');
-    byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;
+    setText('teams', teams ? describe(teams, servers, majority) : '');
+    byId('servers-up').textContent = `${servers.filter(({ up, answers }) => up || (answers && majority === false)).length} of ${servers.length}`;
     byId('balance').textContent = mean > 0 && majority !== false ? `${(busiest / mean).toFixed(2)}×` : UNKNOWN;
     const worries = majority === false ? [`Server ${self} cannot reach a majority.`, ...problems] : problems;
     byId('problems').replaceChildren(...worries.map((text) => element('li', '', text)));
@@ -111,14 +117,14 @@ export class ClusterView {
   }
 }
 
-function row({ id, url, up }, load, busiest, majority) {
-  const lost = majority === false ? 'out of reach' : 'DOWN';
+function row({ id, url, up, answers }, load, busiest, majority) {
+  const [running, lost] = majority === false ? ['up, with no majority', 'out of reach'] : ['running, but not serving', 'DOWN'];
   const cells = up && load
     ? [
       element('td', '', meter(load.match_cpu_ms / (busiest || 1), colour(id), `${load.match_cpu_ms.toFixed(0)} ms`)),
       element('td', 'number', load.cores.toFixed(2)),
       element('td', 'number', majority === false ? UNKNOWN : shareOnTime([load])),
     ]
-    : [Object.assign(element('td', up ? '' : 'down', up ? 'starting' : lost), { colSpan: 3 })];
+    : [Object.assign(element('td', up || answers ? '' : 'down', up ? 'starting' : answers ? running : lost), { colSpan: 3 })];
   return Object.assign(element('tr', '', element('td', '', badge(id, colour(id))), ...cells), { title: url });
 }

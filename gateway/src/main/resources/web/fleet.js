@@ -8,26 +8,32 @@ const PHONE_SILENCE_MS = 12_000;
 const STEADY_SHARE = 0.6;
 const COUNTED_MS = 60_000;
 /** Fewer are no habit. */
-const LEAST_SKIPS = 5;
+const LEAST_HABIT = 5;
 
-/** The shortest silence that is worth an alarm. */
-export function alarmingSilenceTicks({ clock, tick_ms: tickMs, fixes, headroom }) {
-  const isSparse = fixes?.accepted < (STEADY_SHARE * headroom?.vehicles * COUNTED_MS) / tickMs;
-  const hasPhones = fixes?.with_max_age > 0 || (clock === 'wall' && isSparse);
-  return silenceTicks(hasPhones, tickMs);
+/** The shortest silence that is worth an alarm. Counts that lack a server's make any fleet look sparse, so then the `earlier` stands. */
+export function alarmingSilenceTicks({ clock, tick_ms: tickMs, fixes, headroom }, earlier = STEADY_SILENCE_TICKS) {
+  if (fixes?.with_max_age > 0) return silenceTicks(true, tickMs);
+  if (fixes?.partial) return earlier;
+  return silenceTicks(clock === 'wall' && fixes?.accepted < (STEADY_SHARE * headroom?.vehicles * COUNTED_MS) / tickMs, tickMs);
 }
 
 /** The same for one vehicle of a past ride, by whether most of its positions skipped a tick. */
 export function alarmingSilenceOf(positions, tickMs) {
-  const skips = positions.filter(({ tick }, i) => i > 0 && tick - positions[i - 1].tick > 1).length;
-  return silenceTicks(tickMs > 0 && skips >= LEAST_SKIPS && 2 * skips > positions.length, tickMs);
+  const skips = skipsAmong(positions.map(({ tick }) => tick));
+  return silenceTicks(tickMs > 0 && skips >= LEAST_HABIT && 2 * skips > positions.length, tickMs);
 }
+
+/** Whether a vehicle that reported in these ticks is known to report in most. */
+export const reportsSteadily = (ticks) => ticks.length >= LEAST_HABIT && 2 * skipsAmong(ticks) <= ticks.length;
+
+const skipsAmong = (ticks) => ticks.filter((tick, i) => i > 0 && tick - ticks[i - 1] > 1).length;
 
 const silenceTicks = (isPhone, tickMs) => Math.max(STEADY_SILENCE_TICKS, isPhone ? Math.ceil(PHONE_SILENCE_MS / tickMs) : 0);
 
 /** Rounded down, so that 100% means every fix. Empty if there were none. */
-export function describeFixes({ received, accepted, to_result_ms: toResultMs } = {}) {
+export function describeFixes({ received, accepted, to_result_ms: toResultMs, partial } = {}) {
   if (!received) return '';
   const age = toResultMs ? ` A fix reaches the list after ${(toResultMs / 1000).toFixed(1)} s on average.` : '';
-  return `${Math.floor((1000 * accepted) / received) / 10}% of all vehicles' fixes counted in the last minute.${age}`;
+  const doubt = partial ? ' That may leave some out, since a server has lately stopped or started.' : '';
+  return `${Math.floor((1000 * accepted) / received) / 10}% of all vehicles' fixes counted in the last minute.${doubt}${age}`;
 }

@@ -10,5 +10,15 @@ export function faultOf(id) {
   return [...id].length > MOST_CHARACTERS ? `An id has at most ${MOST_CHARACTERS} characters.` : '';
 }
 
+/** In a path these names are other routes, or are resolved away, so they go by their numbers. */
+const NUMBERS = new Map([
+  ['version', '6675728300440826650'],
+  ['history', '7321349891256006941'],
+  ['.', '5599362104817208426'],
+  ['..', '6828011081595845693'],
+]);
+
+export const pathOfQuery = (id) => `v1/queries/${NUMBERS.has(id) ? `${NUMBERS.get(id)}?query_name=${id}` : encodeURIComponent(id)}`;
+
 /** A name must not reverse the words beside it, or hide some of itself. */
 export const shown = (number, name) => name?.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd') ?? number;

@@ -2,6 +2,8 @@
 
 import { isAlarming } from './verdict.js';
 
+const KEPT_REPORTS = 20;
+
 export class RiderRecord {
   rider;
   name;
@@ -13,6 +15,8 @@ export class RiderRecord {
   heard;
   /** The latest run of ticks that are known to have none: `since` and `through`. */
   quiet;
+  /** The latest ticks that results have shown to have a position. */
+  reports;
   alarm;
   /** The latest live list: its `tick`, `matches`, `measure` and `source`, and whether it is `incomplete`. */
   latest;
@@ -31,7 +35,7 @@ export class RiderRecord {
   constructor({ rider, rider_name: name, measure }, stored = {}) {
     const { through, tick, heard, quiet, alarm, latest, held, aside = {}, paths = {}, count, listTick, matches, source } = stored;
     Object.assign(this, { rider, name: name ?? stored.name, measure, tick, heard, quiet, paths, count });
-    Object.assign(this, { alarm: Boolean(alarm), through: through ?? -Infinity });
+    Object.assign(this, { alarm: Boolean(alarm), through: through ?? -Infinity, reports: stored.reports ?? [] });
     const pairs = [{ latest, held: listTick === undefined ? held : { tick: listTick, matches, source } }, aside];
     const listsWhere = (fits) => Object.fromEntries(['latest', 'held'].map((kind) =>
       [kind, pairs.map((pair) => pair[kind]).find((list) => list && fits(list))]));
@@ -57,8 +61,9 @@ export class RiderRecord {
    * that `isPast` may be of a tick that is known already, by the other measure.
    */
   note({ tick, rider_silent_ticks: silence }, list, window, awaited, isPast) {
-    const reporting = silence !== null && !isAlarming(silence);
     const seenAt = tick - silence;
+    if (silence !== null && seenAt > (this.reports.at(-1) ?? -Infinity)) this.reports = [...this.reports, seenAt].slice(-KEPT_REPORTS);
+    const reporting = silence !== null && !isAlarming(silence, this);
     const isBetter = !this.held || ((!isPast || this.held.tick < tick) && (reporting || this.held.tick < seenAt));
     if (!list.incomplete && silence !== null && isBetter) this.held = list;
     if (isPast && tick <= this.through) return;

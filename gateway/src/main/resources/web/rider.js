@@ -4,20 +4,18 @@ import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askS
 import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { countFor, Evidence, measureAgain } from './evidence.js';
 import { describeFixes } from './fleet.js';
-import { faultOf, isNumber, shown } from './ids.js';
+import { faultOf, isNumber, pathOfQuery, shown } from './ids.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
+import { addQuery, OWN_K } from './own.js';
 import { RiderRecord } from './record.js';
-import { authorization, clock, closedTick, isCutOff, now, pause, Refusal } from './servers.js';
+import { clock, closedTick, isCutOff, now, pause, recentFixes, Refusal } from './servers.js';
 import { Trails } from './trails.js';
 import {
   alarmOver, ENDED, listWarning, OLD_LIST, OLD_PATHS, onTime, OVERDUE, OVERDUE_TICKS, pathWarning, REFUSED, STARTS_LATER, verdictOn,
   WAITING,
 } from './verdict.js';
 
-/** A query that this page adds ends by itself, in case the page dies before it can delete it. */
-const OWN_QUERY_TICKS = 8 * 3600;
-const OWN_K = 10;
 /** A new query's first result comes within so many. */
 const SOON_TICKS = 6;
 const SUGGESTIONS = 4;
@@ -113,7 +111,7 @@ export class RiderView {
       if (expected) this.#introduce(expected);
       const { own_query_prefix: prefix = '' } = await persist(askStatus, signal, onFailure);
       const query = kind === 'query'
-        ? known ?? await persist(() => call(`v1/queries/${encodeURIComponent(id)}`), signal, onFailure)
+        ? known ?? await persist(() => call(pathOfQuery(id)), signal, onFailure)
         : await addQuery(prefix, id, measure, signal, onFailure);
       signal.throwIfAborted();
       if (kind === 'query') {
@@ -272,7 +270,7 @@ export class RiderView {
     byId('watching').hidden = !record;
     byId('watching').dataset.measure = record?.measure ?? 'same_tick';
     setText('rider-name', name);
-    setText('fixes', describeFixes(clock()?.fixes));
+    setText('fixes', describeFixes(recentFixes()));
     setText('list-age', record ? listWarning(record, isOld, this.#source) : '');
 
     // The map is another view's then, and may show another rider's incident.
@@ -301,25 +299,6 @@ function pastOf(query, closed, signal) {
 function ownQueryFor(id, measure) {
   const rider = isNumber(id) ? id : recallRider(id)?.rider;
   return rider && { rider, rider_name: isNumber(id) ? undefined : id, measure, own: true };
-}
-
-/** The ends that no token was good for. The next one that adds a query is. */
-const refusedEnds = [];
-
-async function addQuery(prefix, rider, measure, signal, onFailure) {
-  const query = prefix + String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
-  const until = clock().clock === 'manual' ? null : clock().fixed_through + OWN_QUERY_TICKS;
-  const body = JSON.stringify({ rider, k: OWN_K, measure, feed: 'map', until_tick: until });
-  const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, onFailure);
-  refusedEnds.splice(0).forEach((again) => again());
-  const remove = (headers) => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true, headers }));
-  // A new token ends the watch, and may be mistyped. But the one that added the query may have been removed.
-  const asAdded = authorization();
-  const end = () => remove(asAdded).catch(() => remove({})).catch(({ status }) => [401, 403].includes(status) && refusedEnds.push(end));
-  if (signal.aborted) end();
-  signal.addEventListener('abort', end);
-  const ids = isNumber(rider) ? { rider } : await persist(() => call(`v1/queries/${query}`), signal, onFailure);
-  return { ...added, rider: ids.rider, rider_name: ids.rider_name, measure, own: true };
 }
 
 /** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */

@@ -5,6 +5,7 @@ import { setting } from './memory.js';
 
 const TOKEN = 'tailwatch-token';
 const STATUS_TIMEOUT_MS = 2500;
+const STATUS_TRUSTED_MS = 10_000;
 const HEAD_START_MS = 300;
 const OTHERS_ASKED = 3;
 /** For leaving a server that still answers. */
@@ -19,6 +20,7 @@ let members = [];
 let clockOffsetMs = setting.clock?.offsetMs;
 let asking = null;
 let cutOff = false;
+let statusAt = -Infinity;
 let skewMs = Date.now() - performance.now();
 let startMs = skewMs;
 
@@ -54,6 +56,9 @@ export const isCutOff = () => cutOff;
 export const serverNow = () => now() + (clockOffsetMs ?? 0);
 /** Ticks and the window as of the latest status, which may be from before a reload. A successor can have another window. */
 export const clock = () => setting.clock;
+
+/** The last minute's counts, for as long as that is what they are. */
+export const recentFixes = () => (now() - statusAt < STATUS_TRUSTED_MS ? clock().fixes : undefined);
 
 /** By the clock, since a status that was asked for before the page was frozen can come long after. */
 export function closedTick() {
@@ -100,7 +105,9 @@ async function askAround() {
     .catch(() => own.catch((error) => Promise.any(others).catch(() => Promise.reject(error))));
   members = status.servers;
   const { clock, tick_ms, close_delay_ms, window, fixed_through, fixes } = status;
-  setting.clock = { clock, tick_ms, close_delay_ms, window, fixed_through, fixes, offsetMs: clockOffsetMs, silenceTicks: alarmingSilenceTicks(status) };
+  const silenceTicks = alarmingSilenceTicks(status, setting.clock?.silenceTicks);
+  setting.clock = { clock, tick_ms, close_delay_ms, window, fixed_through, fixes, offsetMs: clockOffsetMs, silenceTicks };
+  statusAt = now();
   if (server !== current) {
     current = server;
     leaving.abort();

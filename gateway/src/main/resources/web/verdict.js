@@ -1,10 +1,14 @@
 // Says in words how far a result can be trusted.
 
-import { STEADY_SILENCE_TICKS } from './fleet.js';
+import { reportsSteadily, STEADY_SILENCE_TICKS } from './fleet.js';
 import { clock, closedTick, serverNow } from './servers.js';
 
-/** A shorter silence is mentioned without an alarm. */
-export const isAlarming = (silentTicks) => silentTicks >= (clock().silenceTicks ?? STEADY_SILENCE_TICKS);
+/** A shorter silence is mentioned without an alarm. That a fleet is sparse is only a guess, which a rider's own `record` can refute. */
+export function isAlarming(silentTicks, record) {
+  const { silenceTicks = STEADY_SILENCE_TICKS, fixes } = clock();
+  const isSteady = record && !fixes?.with_max_age && reportsSteadily(record.reports);
+  return silentTicks >= (isSteady ? STEADY_SILENCE_TICKS : silenceTicks);
+}
 
 /** The next result is due a tick after the last, and late a tick after that. */
 export const OVERDUE_TICKS = 2;
@@ -43,7 +47,7 @@ export function verdictOn(result, record) {
   const silence = result.rider_silent_ticks;
   const late = result.reason === 'late' || (result.deadline_ms !== null && serverNow() > result.deadline_ms);
   if (result.reason === 'incomplete') {
-    const unheard = record.isSeen && isAlarming(result.tick - record.tick);
+    const unheard = record.isSeen && isAlarming(result.tick - record.tick, record);
     const rider = unheard ? ` No position of the rider's is known after ${timeOf(record.tick)}.` : '';
     return stale('incomplete', `Data was missing, so vehicles may be missing from the list.${rider} This is not an all-clear.`);
   }
@@ -62,7 +66,7 @@ export function verdictOn(result, record) {
 export function onTime({ tick, rider_silent_ticks: silence }, record) {
   const delay = delayTicks();
   const unheard = delay === 0 ? silence : delay + Math.min(silence, tick - (record.heard ?? -Infinity));
-  if (unheard >= UNHEARD_TICKS && isAlarming(unheard) && !record.alarm) {
+  if (unheard >= UNHEARD_TICKS && isAlarming(unheard, record) && !record.alarm) {
     const explanation = `The list is as of ${duration(delay)} ago, since the cluster waits so long for late positions. This is not an all-clear.`;
     return { state: 'unseen', headline: `No position known for ${duration(unheard)}`, explanation, isOnTime: true };
   }

@@ -2,7 +2,6 @@ package io.tailwatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.cases.CaseSource;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
@@ -13,6 +12,7 @@ import io.tailwatch.tools.ServerJvm;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.AskedTicks;
 import io.tailwatch.tools.archive.Incident;
+import io.tailwatch.tools.archive.Wording;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -83,10 +84,10 @@ final class CaseProcess implements CaseSource {
 
     @Override
     public String write(CaseRequest request, OutputStream geoJson) throws IOException, InterruptedException {
-        long ticks = AskedTicks.of(archive, request).count();
-        if (ticks > MOST_TICKS) {
-            throw new BadInputException(
-                    "a case has at most %d ticks, not %d; ask for a shorter time".formatted(MOST_TICKS, ticks));
+        AskedTicks ticks = AskedTicks.ofRemote(archive, request);
+        if (ticks.count() > MOST_TICKS) {
+            throw new BadInputException("a case has at most %s, not %s; ask for a shorter time"
+                    .formatted(ticks.wording().span(MOST_TICKS), ticks.wording().span(ticks.count())));
         }
         Process process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -147,7 +148,9 @@ final class CaseProcess implements CaseSource {
         List<Path> folders = Arrays.stream(args).map(Path::of).toList();
         int exitCode = 0;
         try {
-            answer(Incident.of(new Archive(folders.getFirst()), folders.subList(1, folders.size()), request));
+            var archive = new Archive(folders.getFirst());
+            AskedTicks ticks = AskedTicks.ofRemote(archive, request);
+            answer(Incident.of(archive, folders.subList(1, folders.size()), request, ticks), ticks.wording());
         } catch (BadInputException refusal) {
             System.out.writeBytes(Json.write(String.valueOf(refusal.getMessage())));
             exitCode = Main.BAD_INPUT;
@@ -156,16 +159,18 @@ final class CaseProcess implements CaseSource {
         System.exit(exitCode);
     }
 
-    private static void answer(Incident incident) throws IOException {
+    private static void answer(Incident incident, Wording wording) throws IOException {
         List<Result> results = incident.results();
         Incident.Findings findings = incident.findings(results);
-        ObjectNode paths = Json.read(findings.geoJson(), ObjectNode.class);
-        paths.put("report", IncidentReport.of(incident, results, findings, _ -> ""));
+        byte[] report = Json.write(Map.of("report", IncidentReport.of(incident, results, findings, wording, _ -> "")));
         Query query = incident.query();
         System.out.writeBytes(
                 Json.write(Objects.requireNonNullElse(query.names().rider(), Long.toString(query.rider()))));
         System.out.write('\n');
-        System.out.writeBytes(Json.write(paths));
+        // The two objects are joined as text, since a tree of the paths takes ten times their size.
+        System.out.write(report, 0, report.length - 1);
+        System.out.write(',');
+        System.out.write(findings.geoJson(), 1, findings.geoJson().length - 1);
     }
 
     private static void haltAfter(InputStream input) {

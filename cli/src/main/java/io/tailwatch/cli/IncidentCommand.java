@@ -103,8 +103,8 @@ final class IncidentCommand implements Callable<Integer> {
         }
         CaseRequest request =
                 new CaseRequest(query, rider, k, measure, exclude, from, until, history, partial).checked("--");
-        long ticks = AskedTicks.of(new Archive(archive), request).count();
-        Incident incident = Incident.of(new Archive(archive), graphs, request);
+        AskedTicks ticks = AskedTicks.of(new Archive(archive), request);
+        Incident incident = Incident.of(new Archive(archive), graphs, request, ticks);
         Query asked = incident.query();
         DurableFiles.createFolder(out);
         List<Result> results = incident.results();
@@ -128,11 +128,14 @@ final class IncidentCommand implements Callable<Integer> {
                 EvidenceTable.shown(asked.rider(), asked.names().rider()),
                 incident.fromTick(),
                 incident.untilTick(),
-                results.size() == ticks ? "" : ", which are all that it had of those asked for");
+                results.size() == ticks.count() || incident.isCutShort()
+                        ? ""
+                        : ", which are all that it had of those asked for");
         System.out.print(IncidentReport.of(
                 incident,
                 results,
                 findings,
+                ticks.wording(),
                 sightings -> EvidenceTable.of(
                         sightings, seen -> "ticks %d to %d".formatted(seen.firstTick(), seen.lastTick()))));
         return 0;

@@ -7,11 +7,13 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.tools.archive.Incident;
+import io.tailwatch.tools.archive.Wording;
 import io.tailwatch.tools.names.AbsentIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What an incident's results show, and why they might miss a follower, in words. */
 final class IncidentReport {
@@ -24,18 +26,30 @@ final class IncidentReport {
             Incident incident,
             List<Result> results,
             Incident.Findings findings,
+            Wording wording,
             Function<List<Sighting>, String> table) {
+        List<String> gaps = incident.gaps(wording);
+        // With no whole tick, nobody can be said to have no position.
+        List<String> absences =
+                findings.fewest().isPresent() ? findings.absent().warnings() : List.of();
         return exclusions(incident.query(), findings.absent())
-                + findings.absent().warnings().stream()
-                        .map(line -> "Warning: " + line + "\n")
-                        .collect(Collectors.joining())
+                + lines("Warning: %s%n", absences.stream())
                 + summary(results, findings.sightings(), table)
-                + "The thinnest tick that these results depend on had %d positions.%n".formatted(findings.fewest())
-                + warning(findings.holes())
-                + incident.gaps().stream()
-                        .map(gap -> "The archive lacks all or part of " + gap
-                                + ". Results that need them are incomplete, and may miss a follower.\n")
-                        .collect(Collectors.joining());
+                + lines(
+                        "The thinnest tick that these results depend on had %s positions.%n",
+                        findings.fewest().stream().boxed())
+                + warning(findings.holes(), wording)
+                + lines(
+                        "The archive lacks all or part of %s. Results that need them are incomplete, and may miss a follower.%n",
+                        gaps.stream())
+                + (incident.isCutShort()
+                        ? "Warning: the archive's record so far ends at %s. Nothing is known of any later time.%n"
+                                .formatted(wording.moment(incident.untilTick()))
+                        : "");
+    }
+
+    private static String lines(String format, Stream<?> subjects) {
+        return subjects.map(format::formatted).collect(Collectors.joining());
     }
 
     private static String exclusions(Query query, AbsentIds absent) {
@@ -77,7 +91,7 @@ final class IncidentReport {
                 : leftOut + listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());
     }
 
-    private static String warning(List<Hole> holes) {
+    private static String warning(List<Hole> holes, Wording wording) {
         if (holes.isEmpty()) {
             return "";
         }
@@ -85,7 +99,7 @@ final class IncidentReport {
                 .sorted(Comparator.comparingLong(hole -> hole.firstTick() - hole.lastTick()))
                 .limit(MOST_HOLES)
                 .sorted(Comparator.comparingLong(Hole::firstTick))
-                .map(hole -> "  " + hole + "\n")
+                .map(hole -> "  " + hole.in(wording) + "\n")
                 .collect(Collectors.joining());
         return "These ticks had under half of the usual positions, so results of them and of the windows after may miss a follower:\n"
                 + longest

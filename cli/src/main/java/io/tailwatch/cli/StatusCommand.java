@@ -150,14 +150,7 @@ final class StatusCommand implements Callable<Integer> {
                 status.path("resharding").isObject() ? "; being copied into " + status.at("/resharding/shards") : "",
                 status.has("replicas") ? ", " + status.path("replicas") + " replicas wanted" : "");
         tenureOf(status).ifPresent(System.out::println);
-        JsonNode teams = status.path("teams");
-        if (teams.isObject()) {
-            System.out.printf(
-                    "Teams: %s, of servers %s. No more, since %s.%n",
-                    teams.path("count"),
-                    teams.path("servers"),
-                    teams.path("why").asText());
-        }
+        printTeams(status);
         printFixes(status.path("fixes"));
         JsonNode headroom = status.path("headroom");
         System.out.printf(
@@ -169,16 +162,45 @@ final class StatusCommand implements Callable<Integer> {
                 headroom.path("room_for_queries").asLong());
     }
 
+    /** A team's map goes on naming a server that is down. */
+    private static void printTeams(JsonNode status) {
+        JsonNode teams = status.path("teams");
+        if (!teams.isObject()) {
+            return;
+        }
+        List<JsonNode> notUp = status.path("servers")
+                .valueStream()
+                .filter(server -> !server.path("up").asBoolean())
+                .map(server -> server.path("id"))
+                .toList();
+        long whole = teams.path("servers")
+                .valueStream()
+                .filter(team -> team.valueStream().noneMatch(notUp::contains))
+                .count();
+        System.out.printf(
+                "Teams: %s, of servers %s. %s.%n",
+                teams.path("count"),
+                teams.path("servers"),
+                !status.path("majority").asBoolean()
+                        ? "With no majority, none is known to work"
+                        : whole < teams.path("count").asLong()
+                                ? "Teams with all their servers up: %d".formatted(whole)
+                                : "No more, since " + teams.path("why").asText());
+    }
+
     private static void printFixes(JsonNode fixes) {
         long received = fixes.path("received").asLong();
         if (received > 0) {
             System.out.printf(
                     Locale.ROOT,
-                    "%.1f%% of the last minute's %,d fixes counted%s%n",
+                    "%.1f%% of the last minute's %,d fixes counted%s%s%n",
                     Math.floorDiv(1000 * fixes.path("accepted").asLong(), received) / 10.0,
                     received,
                     fixes.hasNonNull("to_result_ms")
                             ? "; from a fix to its result took " + fixes.path("to_result_ms") + " ms on average"
+                            : "",
+                    fixes.path("partial").asBoolean()
+                            ? ". That may leave some out, since a server has lately stopped or started"
                             : "");
         }
     }
@@ -248,7 +270,8 @@ final class StatusCommand implements Callable<Integer> {
                 server.path("zone").asText().isEmpty()
                         ? "-"
                         : server.path("zone").asText(),
-                server.path("up").asBoolean()
+                // The speaker calls a server down that has no majority, or that it cannot reach itself.
+                server.path("up").asBoolean() || !own.isMissingNode()
                         ? server.path("draining").asText(fault == null ? "up" : fault.state())
                         : "DOWN",
                 shards.stream()

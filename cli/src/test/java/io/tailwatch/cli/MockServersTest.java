@@ -103,6 +103,25 @@ class MockServersTest {
         assertThat(run.out()).contains(state, "answered " + reply);
     }
 
+    @Test
+    void statusCallsNoServerDownThatAnswersAndNoTeamWholeThatLacksOne() {
+        status.withObject("/servers/1").put("up", false);
+        status.putObject("teams").put("count", 2).put("why", "that is the most").putPOJO("servers", new int[][] {
+            {0}, {1}
+        });
+        status.putObject("fixes").put("received", 10).put("accepted", 10).put("partial", true);
+
+        Run run = Run.of(folder, "status --cluster @/c");
+
+        assertThat(run.exitCode()).isEqualTo(Main.FAILED);
+        assertThat(run.out())
+                .contains("Teams with all their servers up: 1", "may leave some out")
+                .doesNotContain("DOWN");
+        status.put("majority", false);
+        servers.getLast().stop(0);
+        assertThat(Run.of(folder, "status --cluster @/c").out()).contains("none is known to work", "DOWN");
+    }
+
     @ParameterizedTest
     @CsvSource({"998,0", "900,1"})
     void aStandbyIsWellOnlyWhileItCopies(long copiedThrough, int exitCode) {

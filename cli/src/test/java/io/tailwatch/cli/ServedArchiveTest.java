@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -97,7 +98,14 @@ class ServedArchiveTest {
                             .get("features"))
                     .isEqualTo(rider.get("features"));
 
-            assertThat(caseOf("query=other" + times).get("error").asText()).contains("has no query \"other\"");
+            assertThat(caseOf("query=other" + times).get("error").asText())
+                    .contains("has no query \"other\"", "+02:00");
+            String tomorrow = encoded(Instant.now().plus(Duration.ofDays(1)).toString());
+            assertThat(caseOf("rider=1&partial=true&from=" + tomorrow + "&until=" + tomorrow)
+                            .get("error")
+                            .asText())
+                    .startsWith("the archive is missing the time")
+                    .contains("has not happened yet");
             assertThat(caseOf("rider=1&from=0&until=" + CaseProcess.MOST_TICKS)
                             .get("error")
                             .asText())

@@ -39,13 +39,16 @@ public final class IsoTimes {
      * and {@code UTC} for {@code Z}. Empty for anything else, such as a time without a zone.
      */
     public static Optional<Instant> parse(String text) {
+        return parseWithOffset(text).map(OffsetDateTime::toInstant);
+    }
+
+    public static Optional<OffsetDateTime> parseWithOffset(String text) {
         if (text.length() > MAX_CHARS) {
             return Optional.empty();
         }
         String plain = text.strip().toUpperCase(Locale.ROOT).replace(',', '.').replace("UTC", "Z");
         try {
-            return Optional.of(OffsetDateTime.parse(NEEDLESS.matcher(plain).replaceAll(""), FORMAT)
-                    .toInstant());
+            return Optional.of(OffsetDateTime.parse(NEEDLESS.matcher(plain).replaceAll(""), FORMAT));
         } catch (DateTimeParseException unreadable) {
             return Optional.empty();
         }

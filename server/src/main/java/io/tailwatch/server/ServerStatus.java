@@ -65,12 +65,16 @@ record ServerStatus(
         Headroom headroom,
         List<TickStats> ticks,
         List<CriticalPath> criticalPaths) {
-    /** @param draining why it is giving work to the others, if it is */
+    /**
+     * @param answers also true of one that is not up because it has no majority
+     * @param draining why it is giving work to the others, if it is
+     */
     record Peer(
             int id,
             String url,
             String zone,
             boolean up,
+            boolean answers,
             boolean retiring,
             @Nullable String draining) {}
 
@@ -129,6 +133,8 @@ record ServerStatus(
                                 member.zone(),
                                 liveness.isUp(member.id())
                                         || member.id() == identity.self().id(),
+                                liveness.isUp(member.id())
+                                        || !(liveness.isQuiet(member.id()) || liveness.hasEnded(member.id())),
                                 clusterState.membership().retiring().contains(member.id()),
                                 draining(liveness, member.id())))
                         .toList(),

@@ -34,6 +34,7 @@ final class Pages {
             "roads.js",
             "rider.js",
             "record.js",
+            "own.js",
             "memory.js",
             "trails.js",
             "verdict.js",
@@ -60,6 +61,7 @@ final class Pages {
     static Pages ofArchive() {
         Pages pages = new Pages();
         pages.load("/app.js", "/web/archive.js");
+        pages.load("/times.js", "/web/times.js");
         pages.byPath.remove("/openapi.yaml");
         return pages;
     }

@@ -8,6 +8,7 @@ import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -52,5 +53,21 @@ class LoadBoardTest {
         JsonNode load = Json.read(catchingUp.announced(0, "load").orElseThrow(), JsonNode.class);
         assertThat(load.get("cores").asDouble())
                 .isBetween(0.0, 2.0 * Runtime.getRuntime().availableProcessors());
+    }
+
+    @Test
+    void theCountsArePartialForAMinuteAfterAServerHasStoppedOrStarted() {
+        var cluster = new FakeCluster(Schedule.WALL, api.parts.self());
+        cluster.members.add(new Member(1, "127.0.0.1", 1, 2));
+        var board = new LoadBoard(api.parts(api.parts.self(), cluster, api.parts.roads(), null, null));
+
+        for (boolean isOtherUp : List.of(true, false, true)) {
+            cluster.majority = isOtherUp;
+            for (int second = 0; second <= 60; second++) {
+                assertThat(board.isPartial()).isTrue();
+                board.post();
+            }
+            assertThat(board.isPartial()).isFalse();
+        }
     }
 }

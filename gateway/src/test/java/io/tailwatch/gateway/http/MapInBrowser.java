@@ -163,6 +163,21 @@ abstract class MapInBrowser {
         browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(urls)));
     }
 
+    /** From now on the script changes each {@code status} that the page is given. */
+    static void editStatus(String script) {
+        browser.executeScript("""
+                window.realFetch ??= fetch;
+                window.edited = 0;
+                window.fetch = async (url, options) => {
+                  if (!url.endsWith('status')) return realFetch(url, options);
+                  const status = await (await realFetch(url, options)).json();
+                  %s;
+                  window.edited++;
+                  return Response.json(status);
+                }""".formatted(script));
+        await("the page has taken one in", () -> (Long) browser.executeScript("return window.edited") > 1);
+    }
+
     static void type(String id, String text) {
         browser.findElement(By.id(id)).clear();
         browser.findElement(By.id(id)).sendKeys(text, Keys.ENTER);

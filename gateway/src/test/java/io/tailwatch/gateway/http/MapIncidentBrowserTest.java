@@ -90,6 +90,33 @@ class MapIncidentBrowserTest extends MapInBrowser {
         awaitText("#incident-silence", "INCOMPLETE");
     }
 
+    /** The archive lacks ticks 11 to 14. The rider has no position after tick 10, and only incomplete results list vehicle 9. */
+    @Test
+    void aHoleInTheArchiveIsNoSilenceAndCountsForNobody(@TempDir Path folder) throws IOException {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?view=incident");
+        choose(Files.writeString(folder.resolve("paths.geojson"), """
+                {"from_tick":10,"until_tick":17,"window":60,"incomplete_ticks":[11,12,13,14,15,16,17],
+                "gaps":[[11,14]],"unknown":[[11,14]],"features":[
+                {"properties":{"vehicle_text":"5","ticks":[10],"silent_ticks":[0,1,2,3,4,5,6,7]},
+                 "geometry":{"type":"Point","coordinates":[20,10]}},
+                {"properties":{"vehicle_text":"8","ticks":[],"ticks_listed":8,"ranks":[1,1,1,1,1,1,1,1],"silent_ticks":[0,1,2,3,4,5,6,7]}},
+                {"properties":{"vehicle_text":"9","ticks":[],"ticks_listed":4,"ranks":[0,0,0,0,2,2,2,2],
+                 "silent_ticks":[null,null,null,null,9,0,0,0]}}]}"""));
+
+        awaitText("#incident-silence", "RIDER SILENT for 3 ticks or more");
+        assertThat(text("incident-longest")).isEqualTo("8: 1 of 1 complete ticks");
+        browser.findElement(By.id("incident-tick")).sendKeys(Keys.LEFT);
+        awaitText("#incident-time", "Tick 16");
+        assertThat(text("incident-silence")).startsWith("INCOMPLETE").doesNotContain("SILENT");
+        assertThat(text("incident-matches").replaceAll("\\s+", " ")).isEqualTo("1 8 1 1 2 9 – 0");
+        screenshot("incomplete");
+        browser.findElement(By.id("incident-tick")).sendKeys(Keys.LEFT, Keys.LEFT);
+        awaitText("#incident-time", "Tick 14");
+        assertThat(text("incident-silence")).startsWith("UNKNOWN").doesNotContain("SILENT");
+        assertThat(text("incident-matches")).isEmpty();
+    }
+
     @Test
     void aLiveAlarmNamesItsRiderAndLeavesTheIncidentsMapAlone(@TempDir Path folder) throws IOException {
         watchOnTheWallClock();

@@ -39,6 +39,23 @@ record ArchiveFolder(Path path) {
                     .min()
                     .orElse(0);
         }
+
+        /** The newest tick of its queries or of any shard, or -1. It reads no more once it has found that tick. */
+        long lastTickUpTo(long enough) throws IOException {
+            long last = byName.values().stream()
+                    .mapToLong(series -> series.files().lastKey())
+                    .filter(tick -> tick > enough)
+                    .findAny()
+                    .orElse(-1);
+            for (Map.Entry<String, Series> series : byName.entrySet()) {
+                if (last < enough && !Series.hasParts(series.getKey())) {
+                    boolean ofPositions = !series.getKey().equals(Series.QUERIES);
+                    last = Math.max(
+                            last, series.getValue().lastTick(ofPositions).orElse(-1));
+                }
+            }
+            return Math.min(last, enough);
+        }
     }
 
     private Path originFile() {
@@ -59,11 +76,11 @@ record ArchiveFolder(Path path) {
 
     ArchiveOrigin origin() throws IOException {
         if (!exists()) {
-            throw new BadInputException(path + " holds no archive: it has no archive.json");
+            throw new CaseRefusal("%s holds no archive: it has no archive.json", path);
         }
         return CheckedJson.read(
                         originFile(), ArchiveOrigin.FIRST_WITH_A_CHECKSUM, ArchiveOrigin.FORMAT, ArchiveOrigin.class)
-                .orElseThrow(() -> new BadInputException(originFile() + " is damaged"));
+                .orElseThrow(() -> new CaseRefusal("%s is damaged", originFile()));
     }
 
     static void requireFormat(Path file, int format, int newest) {

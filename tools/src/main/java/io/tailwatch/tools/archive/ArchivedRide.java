@@ -6,6 +6,8 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.archive.Lineage.History;
+import io.tailwatch.tools.archive.Phrase.Moment;
+import io.tailwatch.tools.archive.Phrase.Option;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,15 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A query over some ticks, and the clusters that served those. Finding it refuses rather than guess.
  *
  * @param legs in order, with no tick between them
+ * @param isCutShort whether the archive's record ends before the ticks that were wanted
  */
-record ArchivedRide(Query query, List<Leg> legs) {
+record ArchivedRide(Query query, List<Leg> legs, boolean isCutShort) {
     /** As a user knows it. */
     private record Id(long number, @Nullable String name) {
         @Override
@@ -69,10 +71,12 @@ record ArchivedRide(Query query, List<Leg> legs) {
     static ArchivedRide supposing(Archive archive, OptionalInt history, Query query, Run asked, boolean allowsGaps)
             throws IOException {
         List<Served> serving = serving(archive, history, NO_ID, asked);
+        Run ticks = Extent.around(archive, history, asked).limit(asked, allowsGaps);
         if (serving.isEmpty()) {
-            throw new BadInputException("%s is missing %s".formatted(archive.path(), asked));
+            throw new CaseRefusal("%s is missing %s. Ask for a time before or after that", archive.path(), asked);
         }
-        return new ArchivedRide(query, legs(archive, history, serving, asked, query.measure(), allowsGaps));
+        return new ArchivedRide(
+                query, legs(archive, history, serving, ticks, query.measure(), allowsGaps), !ticks.equals(asked));
     }
 
     /** The one query that had the id. It keeps to the ticks in which that stood. */
@@ -80,6 +84,7 @@ record ArchivedRide(Query query, List<Leg> legs) {
             throws IOException {
         Id id = new Id(Names.number(nameOrNumber), Names.nameOf(nameOrNumber));
         List<Served> serving = serving(archive, history, id, asked);
+        Extent extent = Extent.around(archive, history, asked);
         Map<Key, StandingQuery> lives = new HashMap<>();
         Map<Key, TickRanges> seenStanding = new HashMap<>();
         for (Served served : serving) {
@@ -120,17 +125,19 @@ record ArchivedRide(Query query, List<Leg> legs) {
         long end = earliestEnd >= seen.span().last()
                 ? earliestEnd
                 : Math.max(life.lastTick(), seen.span().last());
-        Run ticks = new Run(Math.max(asked.first(), life.firstTick()), Math.min(asked.last(), end));
+        Run wanted = new Run(Math.max(asked.first(), life.firstTick()), Math.min(asked.last(), end));
+        Run ticks = extent.limit(wanted, allowsGaps);
         List<Leg> legs = legs(archive, history, serving, ticks, life.query().measure(), allowsGaps);
         TickRanges bridged = unknown(serving, legs).within(ticks.first(), Math.min(listedThrough, earliestEnd));
         TickRanges unseen =
                 TickRanges.of(ticks.first(), ticks.last()).without(seen).without(bridged);
         if (!unseen.isEmpty()) {
-            throw new BadInputException(
-                    "the archive does not show that query %s stood in %s. It may have ended, and the archive missed when"
-                            .formatted(id, unseen.runs().getFirst()));
+            throw new CaseRefusal(
+                    "the archive does not show that query %s stood in %s. It may have ended, and the archive missed when."
+                            + " Ask for the time before, or for its rider, %s",
+                    id, unseen.runs().getFirst(), riderOf(life));
         }
-        return new ArchivedRide(life.query(), legs);
+        return new ArchivedRide(life.query(), legs, !ticks.equals(wanted));
     }
 
     private record Key(long firstTick, long rider) {
@@ -180,14 +187,14 @@ record ArchivedRide(Query query, List<Leg> legs) {
         History named = lineage.histories().stream()
                 .filter(history -> history.number() == number.getAsInt())
                 .findFirst()
-                .orElseThrow(() -> new BadInputException(archive.path() + " has no history " + number.getAsInt()));
+                .orElseThrow(() -> new CaseRefusal("%s has no history %s", archive.path(), number.getAsInt()));
         return List.of(Served.read(named, id, asked, named.origin().keptFrom()));
     }
 
     /** The histories from which subscribers had these ticks, in order, if each tick has only one. */
     private static List<Served> serving(Lineage lineage, Id id, Run asked) throws IOException {
         List<Served> serving = new ArrayList<>();
-        List<String> held = new ArrayList<>();
+        List<Phrase> held = new ArrayList<>();
         TickRanges taken = new TickRanges();
         boolean isInDoubt = false;
         for (History history : lineage.histories()) {
@@ -197,7 +204,7 @@ record ArchivedRide(Query query, List<Leg> legs) {
             for (Run both :
                     origin.contested().within(asked.first(), asked.last()).runs()) {
                 isInDoubt = true;
-                held.add("history %d went on in %s after a forced switch".formatted(served.number(), both));
+                held.add(Phrase.of("history %s went on in %s after a forced switch", served.number(), both));
             }
             if (!served.ticks().isEmpty()) {
                 Run span = served.ticks().span();
@@ -206,22 +213,23 @@ record ArchivedRide(Query query, List<Leg> legs) {
                                 .isEmpty();
                 taken.add(span.first(), span.last());
                 serving.add(served);
-                held.add("history %d served %s".formatted(served.number(), span));
+                held.add(Phrase.of("history %s served %s", served.number(), span));
             } else if (leadsUp && origin.clockWentBack() && !serving.isEmpty()) {
                 isInDoubt = true;
-                held.add("history %d may have served them again".formatted(served.number()));
+                held.add(Phrase.of("history %s may have served them again", served.number()));
             } else if (leadsUp && !served.queries().covered().isEmpty()) {
-                held.add("history %d is known to have served only from tick %d"
-                        .formatted(served.number(), origin.servedFrom()));
+                held.add(Phrase.of(
+                        "history %s is known to have served only from %s",
+                        served.number(), new Moment(origin.servedFrom())));
             }
         }
-        List<String> disputes = addCopies(serving, lineage, id, asked);
+        List<Phrase> disputes = addCopies(serving, lineage, id, asked);
         held.addAll(disputes);
         if (isInDoubt || !disputes.isEmpty() || (serving.isEmpty() && !held.isEmpty())) {
-            throw new BadInputException(
-                    ("the cluster was restored or replaced, and it is not known which history served all of %s: %s."
-                                    + " Ask for the ticks of one, or name it with --history")
-                            .formatted(asked, String.join("; ", held)));
+            throw new CaseRefusal(
+                    "the cluster was restored or replaced, and it is not known which history served all of %s: %s."
+                            + " Ask for the ticks of one, or name it with %s",
+                    asked, held, Option.HISTORY);
         }
         serving.sort(Comparator.comparingLong(served -> served.ticks().span().first()));
         return serving;
@@ -231,8 +239,8 @@ record ArchivedRide(Query query, List<Leg> legs) {
      * Copies stand in for the ticks that no history has served. Gives each copy that differs from what another history has:
      * a second owner that the archive never met shows in no other way.
      */
-    private static List<String> addCopies(List<Served> serving, Lineage lineage, Id id, Run asked) throws IOException {
-        List<String> disputes = new ArrayList<>();
+    private static List<Phrase> addCopies(List<Served> serving, Lineage lineage, Id id, Run asked) throws IOException {
+        List<Phrase> disputes = new ArrayList<>();
         for (History copier : lineage.histories()) {
             TickRanges copied = lineage.copiedBy(copier, asked);
             for (Served other : serving) {
@@ -241,8 +249,9 @@ record ArchivedRide(Query query, List<Leg> legs) {
                             .differingFrom(other.history().holdings(both))
                             .within(both.first(), both.last());
                     if (!differing.isEmpty()) {
-                        disputes.add("history %d has other positions than history %d in %s"
-                                .formatted(copier.number(), other.number(), differing.span()));
+                        disputes.add(Phrase.of(
+                                "history %s has other positions than history %s in %s",
+                                copier.number(), other.number(), differing.span()));
                     }
                 }
                 copied = copied.without(other.ticks());
@@ -280,8 +289,9 @@ record ArchivedRide(Query query, List<Leg> legs) {
                     .without(TickRanges.of(served.firstTick(), served.lastTick()))
                     .runs();
             if (!others.isEmpty()) {
-                throw new BadInputException("%s is missing %s, which history %d did not serve"
-                        .formatted(archive.path(), others.getFirst(), served.number()));
+                throw new CaseRefusal(
+                        "%s is missing %s, which history %s did not serve. Ask for a time before or after that",
+                        archive.path(), others.getFirst(), served.number());
             }
             legs.add(new Leg(
                     served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure, allowsGaps)));
@@ -306,30 +316,30 @@ record ArchivedRide(Query query, List<Leg> legs) {
         return Math.max(origin.servedFrom(), origin.firstTick());
     }
 
-    private static BadInputException noQuery(Archive archive, List<Served> serving, Id id, Run asked) {
+    private static CaseRefusal noQuery(Archive archive, List<Served> serving, Id id, Run asked) {
         TickRanges unknown = TickRanges.of(asked.first(), asked.last()).without(listed(serving));
-        return new BadInputException(
-                unknown.isEmpty()
-                        ? "the archive has no query %s in %s".formatted(id, asked)
-                        : "%s is missing %s, and has no query %s in %s"
-                                .formatted(archive.path(), unknown.runs().getFirst(), id, asked));
+        return unknown.isEmpty()
+                ? new CaseRefusal(
+                        "the archive has no query %s in %s. Check the id and the time, or ask for its rider", id, asked)
+                : new CaseRefusal(
+                        "%s is missing %s, and has no query %s in %s. Check the id, or ask for another time",
+                        archive.path(), unknown.runs().getFirst(), id, asked);
     }
 
-    private static BadInputException several(List<StandingQuery> found, Id id) {
-        return new BadInputException("%d queries had the id %s in these ticks; ask for one at a time: %s"
-                .formatted(
-                        found.size(),
-                        id,
-                        found.stream().map(ArchivedRide::describe).collect(Collectors.joining("; "))));
+    private static CaseRefusal several(List<StandingQuery> found, Id id) {
+        return new CaseRefusal(
+                "%s queries had the id %s in these ticks; ask for one at a time: %s",
+                found.size(), id, found.stream().map(ArchivedRide::describe).toList());
     }
 
-    private static String describe(StandingQuery standing) {
-        return "rider %s from tick %d"
-                        .formatted(
-                                new Id(
-                                        standing.query().rider(),
-                                        standing.query().names().rider()),
-                                standing.firstTick())
-                + (standing.lastTick() == Query.FOREVER ? "" : " until " + standing.lastTick());
+    private static Phrase describe(StandingQuery standing) {
+        Phrase start = Phrase.of("rider %s from %s", riderOf(standing), new Moment(standing.firstTick()));
+        return standing.lastTick() == Query.FOREVER
+                ? start
+                : Phrase.of("%s until %s", start, new Phrase.End(standing.lastTick()));
+    }
+
+    private static Id riderOf(StandingQuery standing) {
+        return new Id(standing.query().rider(), standing.query().names().rider());
     }
 }

@@ -1,9 +1,9 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.tools.archive.Lineage.History;
+import io.tailwatch.tools.archive.Phrase.Option;
 import io.tailwatch.tools.archive.SeriesReader.Selected;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
@@ -65,10 +65,10 @@ final class Evidence {
                     .within(ticks.first(), ticks.last()));
         }
         if (!unseenStops.isEmpty() && !allowsGaps) {
-            throw new BadInputException(
-                    ("no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
-                                    + " back, those ticks have lost their positions. Ask for the ticks before or after, or give --partial")
-                            .formatted(unseenStops.runs().getFirst()));
+            throw new CaseRefusal(
+                    "no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
+                            + " back, those ticks have lost their positions. Ask for the ticks before or after, or give %s",
+                    unseenStops.runs().getFirst(), Option.PARTIAL);
         }
         TickRanges rest = lacking;
         for (History owner : owners) {
@@ -85,15 +85,15 @@ final class Evidence {
         sources.sort(Comparator.comparingLong(source -> source.ticks().first()));
     }
 
-    private static BadInputException missing(History history, Run gap, Run needed) throws IOException {
-        return new BadInputException("%s is missing %s, and these results need %s%s"
-                .formatted(
-                        history.folder().path(),
-                        history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString),
-                        needed,
-                        Parts.areIn(history.folder().list(), gap)
-                                ? ". It has what the surviving servers held of them, which --partial reads"
-                                : ""));
+    private static CaseRefusal missing(History history, Run gap, Run needed) throws IOException {
+        return new CaseRefusal(
+                Parts.areIn(history.folder().list(), gap)
+                        ? "%s is missing %s, and these results need %s. It has what the surviving servers held of them, which %s reads"
+                        : "%s is missing %s, and these results need %s. Ask for another time, or use %s",
+                history.folder().path(),
+                history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(() -> Phrase.of("%s", gap)),
+                needed,
+                Option.PARTIAL);
     }
 
     /** The needed ticks that no history is known to have whole. */

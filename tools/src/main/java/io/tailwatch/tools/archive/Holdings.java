@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Which of some ticks a folder has undamaged, by shard. */
@@ -87,7 +86,7 @@ final class Holdings {
     }
 
     /** The first run of these ticks that it lacks, in words. */
-    Optional<String> firstGap(long fromTick, long untilTick) {
+    Optional<Phrase> firstGap(long fromTick, long untilTick) {
         return lacking(fromTick, untilTick).runs().stream().findFirst().map(gap -> {
             List<String> lacking = IntStream.range(0, shards.size())
                     .filter(shard -> !TickRanges.of(gap.first(), gap.last())
@@ -96,10 +95,9 @@ final class Holdings {
                     .mapToObj(Integer::toString)
                     .toList();
             return lacking.size() == shards.size()
-                    ? gap.toString()
-                    : lacking.stream()
-                            .collect(Collectors.joining(
-                                    ", ", gap + (lacking.size() == 1 ? " of shard " : " of shards "), ""));
+                    ? Phrase.of("%s", gap)
+                    : Phrase.of(
+                            "%s of %s %s", gap, lacking.size() == 1 ? "shard" : "shards", String.join(", ", lacking));
         });
     }
 

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Consecutive ticks that each had under half of the usual positions.
@@ -73,8 +76,25 @@ public record Hole(long firstTick, long lastTick, int fewest, int usual) {
         return 0;
     }
 
+    /** What the archive lacks says nothing of the fleet. */
+    Stream<Hole> without(TickRanges gaps, LongToIntFunction positions) {
+        return TickRanges.of(firstTick, lastTick).without(gaps).runs().stream()
+                .map(run -> new Hole(
+                        run.first(),
+                        run.last(),
+                        LongStream.rangeClosed(run.first(), run.last())
+                                .mapToInt(positions)
+                                .min()
+                                .orElseThrow(),
+                        usual));
+    }
+
+    public String in(Wording wording) {
+        return "%s: as few as %d of about %d".formatted(wording.ticks(firstTick, lastTick), fewest, usual);
+    }
+
     @Override
     public String toString() {
-        return "%s: as few as %d of about %d".formatted(new TickRanges.Run(firstTick, lastTick), fewest, usual);
+        return in(Wording.PLAIN);
     }
 }

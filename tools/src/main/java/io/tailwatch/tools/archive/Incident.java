@@ -1,7 +1,6 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.Sighting;
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.CaseRequest;
 import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Measure;
@@ -17,7 +16,6 @@ import io.tailwatch.tools.names.AbsentIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +34,9 @@ public final class Incident {
     /** The ticks that one cluster served, with its roads and window. */
     private record Part(Run ticks, Evidence evidence, ArchiveOrigin origin, RoadGraph graph) {}
 
-    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, the fewest positions in one of those, and the query's ids that have none. */
-    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes, int fewest, AbsentIds absent) {}
+    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, the fewest positions in one of those that the archive has whole, and the query's ids that have none. */
+    public record Findings(
+            byte[] geoJson, List<Sighting> sightings, List<Hole> holes, OptionalInt fewest, AbsentIds absent) {}
 
     /** @param positions how many the whole tick had */
     private record Excerpt(PositionBatch wanted, int positions) {}
@@ -45,6 +44,7 @@ public final class Incident {
     private final Archive archive;
     private final Query query;
     private final boolean stood;
+    private final boolean isCutShort;
     private final List<Part> parts = new ArrayList<>();
 
     /**
@@ -87,20 +87,20 @@ public final class Incident {
                 graphFolders);
     }
 
-    public static Incident of(Archive archive, List<Path> graphFolders, CaseRequest request) throws IOException {
-        AskedTicks ticks = AskedTicks.of(archive, request);
+    /** A refusal is worded as the ticks were asked for. */
+    public static Incident of(Archive archive, List<Path> graphFolders, CaseRequest request, AskedTicks ticks)
+            throws IOException {
         OptionalInt history = request.history() == null ? OptionalInt.empty() : OptionalInt.of(request.history());
+        Run asked = new Run(ticks.from(), ticks.until());
         String id = request.query();
-        return id == null
-                ? new Incident(
-                        archive,
-                        history,
-                        graphFolders,
-                        request.supposed(),
-                        ticks.from(),
-                        ticks.until(),
-                        request.partial())
-                : new Incident(archive, history, graphFolders, id, ticks.from(), ticks.until(), request.partial());
+        try {
+            ArchivedRide ride = id == null
+                    ? ArchivedRide.supposing(archive, history, request.supposed(), asked, request.partial())
+                    : ArchivedRide.find(archive, history, id, asked, request.partial());
+            return new Incident(archive, ride, id != null, graphFolders);
+        } catch (CaseRefusal refusal) {
+            throw refusal.in(ticks.wording());
+        }
     }
 
     private Incident(Archive archive, ArchivedRide ride, boolean stood, List<Path> graphFolders) throws IOException {
@@ -109,6 +109,7 @@ public final class Incident {
         Map<String, Path> graphs = new HashMap<>();
         graphFolders.forEach(folder -> graphs.put(GraphFolder.fingerprint(folder), folder));
         query = ride.query();
+        isCutShort = ride.isCutShort();
         for (ArchivedRide.Leg leg : ride.legs()) {
             ArchiveOrigin origin = leg.folder().origin();
             Path graph = graphs.get(origin.graph());
@@ -116,11 +117,9 @@ public final class Incident {
                 graphs.keySet()
                         .forEach(given ->
                                 EarlierRoads.requireSameReading(leg.folder().path(), origin.graph(), given));
-                throw new BadInputException(
-                        "%s is not the graph that the archived cluster had in %s; give --graph for each graph"
-                                .formatted(
-                                        graphFolders.size() == 1 ? graphFolders.getFirst() : "any of " + graphFolders,
-                                        leg.ticks()));
+                throw new CaseRefusal(
+                        "%s is not the graph that the archived cluster had in %s; give --graph for each graph",
+                        new Phrase.Graphs(graphFolders), leg.ticks());
             }
             parts.add(new Part(leg.ticks(), leg.evidence(), origin, RoadIndexes.openGraph(graph)));
         }
@@ -186,10 +185,19 @@ public final class Incident {
     }
 
     /** The ticks that the results need and the archive does not have whole, in words. */
-    public List<String> gaps() {
+    public List<String> gaps(Wording wording) {
+        return gapTicks().runs().stream().map(wording::of).toList();
+    }
+
+    private TickRanges gapTicks() {
         TickRanges gaps = new TickRanges();
         parts.forEach(part -> gaps.addAll(part.evidence().gaps()));
-        return gaps.runs().stream().map(Run::toString).toList();
+        return gaps;
+    }
+
+    /** Whether later ticks were wanted, which the archive has not reached. */
+    public boolean isCutShort() {
+        return isCutShort;
     }
 
     public Findings findings(List<Result> results) throws IOException {
@@ -229,11 +237,21 @@ public final class Incident {
         }
         int[] counts = positions.build().toArray();
         PositionCounts around = new PositionCounts(archive, needed);
+        TickRanges gaps = gapTicks();
+        TickRanges blank = new TickRanges();
+        IntStream.range(0, counts.length)
+                .filter(i -> counts[i] == 0)
+                .forEach(i -> blank.add(needed.first() + i, needed.first() + i));
         return new Findings(
-                paths.toGeoJson(parts.getLast().origin(), stood),
+                paths.toGeoJson(parts.getLast().origin(), stood, gaps, gaps.within(blank)),
                 paths.sightings(),
-                Hole.among(needed.first(), counts, around.before(), around.after()),
-                Arrays.stream(counts).min().orElseThrow(),
+                Hole.among(needed.first(), counts, around.before(), around.after()).stream()
+                        .flatMap(hole -> hole.without(gaps, tick -> counts[(int) (tick - needed.first())]))
+                        .toList(),
+                IntStream.range(0, counts.length)
+                        .filter(i -> !gaps.contains(needed.first() + i))
+                        .map(i -> counts[i])
+                        .min(),
                 absent);
     }
 

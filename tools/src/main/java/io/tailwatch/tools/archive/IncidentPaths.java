@@ -38,7 +38,10 @@ final class IncidentPaths {
         final List<double[]> places = new ArrayList<>();
         final long firstListed;
         long lastListed;
+
+        /** An incomplete result may list a vehicle that no subscriber saw, so these two count only the others. */
         int timesListed;
+
         int bestRank = Integer.MAX_VALUE;
 
         /** For each result: the rank from 1, or 0 where it is not listed. */
@@ -87,8 +90,10 @@ final class IncidentPaths {
                 track.name = name == null ? track.name : name;
                 track.ranks[i] = rank;
                 track.lastListed = result.tick();
-                track.timesListed++;
-                track.bestRank = Math.min(track.bestRank, rank);
+                if (result.status() != Status.INCOMPLETE) {
+                    track.timesListed++;
+                    track.bestRank = Math.min(track.bestRank, rank);
+                }
             }
         }
     }
@@ -139,7 +144,7 @@ final class IncidentPaths {
     }
 
     /** Ticks get their length only if the origin says that they are times, and the query its id only if it stood. */
-    byte[] toGeoJson(ArchiveOrigin origin, boolean stood) {
+    byte[] toGeoJson(ArchiveOrigin origin, boolean stood, TickRanges gaps, TickRanges unknown) {
         ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
         if (stood) {
             collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
@@ -157,6 +162,8 @@ final class IncidentPaths {
         if (incomplete.length > 0) {
             collection.putPOJO("incomplete_ticks", incomplete);
         }
+        putIfAny(collection, "gaps", gaps);
+        putIfAny(collection, "unknown", unknown);
         ArrayNode features = collection.put("window", window).putArray("features");
         tracks.values().stream()
                 .flatMap(List::stream)
@@ -180,7 +187,9 @@ final class IncidentPaths {
                         ? ridersNames.iterator().next()
                         : track.name);
         if (!track.equals(rider)) {
-            properties.put("best_rank", track.bestRank).put("ticks_listed", track.timesListed);
+            properties
+                    .put("best_rank", track.timesListed == 0 ? null : Integer.valueOf(track.bestRank))
+                    .put("ticks_listed", track.timesListed);
             properties.put("first_listed", track.firstListed).put("last_listed", track.lastListed);
             properties.putPOJO("ranks", track.ranks);
         }
@@ -201,6 +210,12 @@ final class IncidentPaths {
     private static void putIfAny(ObjectNode object, String field, @Nullable String text) {
         if (text != null) {
             object.put(field, text);
+        }
+    }
+
+    private static void putIfAny(ObjectNode object, String field, TickRanges ticks) {
+        for (TickRanges.Run run : ticks.runs()) {
+            object.withArrayProperty(field).addArray().add(run.first()).add(run.last());
         }
     }
 

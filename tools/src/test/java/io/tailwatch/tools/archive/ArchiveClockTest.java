@@ -56,14 +56,15 @@ class ArchiveClockTest extends ArchiverFixture {
     void aTimeIsReadInTheTicksOfTheHistoryThatServedIt() throws Exception {
         restoreWithLongerTicks();
 
-        assertThat(ticksOfSeconds(20, 40)).isEqualTo(new AskedTicks(20, 40));
-        assertThat(ticksOfSeconds(600, 640)).isEqualTo(new AskedTicks(150, 160));
+        assertThat(ticksOfSeconds(20, 40)).containsExactly(20L, 40L);
+        assertThat(ticksOfSeconds(600, 640)).containsExactly(150L, 160L);
         assertThatThrownBy(() -> ticksOfSeconds(20, 640)).hasMessageContaining("1970-01-01T00:06:40Z");
     }
 
-    private AskedTicks ticksOfSeconds(long from, long until) throws IOException {
+    private List<Long> ticksOfSeconds(long from, long until) throws IOException {
         String first = Instant.ofEpochSecond(from).toString();
         String last = Instant.ofEpochSecond(until).toString();
-        return AskedTicks.of(archive, new CaseRequest("7", null, null, null, List.of(), first, last, null, false));
+        var ticks = AskedTicks.of(archive, new CaseRequest("7", null, null, null, List.of(), first, last, null, false));
+        return List.of(ticks.from(), ticks.until());
     }
 }

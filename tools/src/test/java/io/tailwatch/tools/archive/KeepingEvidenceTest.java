@@ -355,7 +355,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
         Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 10, 110, true);
 
-        assertThat(partial.gaps()).containsExactly("ticks 41 to 69");
+        assertThat(partial.gaps(Wording.PLAIN)).containsExactly("ticks 41 to 69");
         assertThat(partial.results()).hasSize(101);
     }
 
@@ -504,7 +504,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
         assertRefused(10, 35, "which --partial reads");
         Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 10, 70, true);
         List<Result> results = partial.results();
-        assertThat(partial.gaps()).containsExactly("ticks 30 to 40");
+        assertThat(partial.gaps(Wording.PLAIN)).containsExactly("ticks 30 to 40");
         assertThat(results)
                 .allMatch(result -> (result.status() == Status.INCOMPLETE)
                         == (result.tick() >= 30 && result.tick() <= 40 + 2 * WINDOW - 2));

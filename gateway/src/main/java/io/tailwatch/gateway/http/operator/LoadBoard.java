@@ -6,6 +6,7 @@ import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,8 @@ public final class LoadBoard {
 
     private final GatewayParts parts;
     private final List<Totals> history = new ArrayList<>();
+    private volatile List<Integer> upAtLastPost = List.of();
+    private volatile long postsSinceChange;
 
     public LoadBoard(GatewayParts parts) {
         this.parts = parts;
@@ -53,6 +56,9 @@ public final class LoadBoard {
     }
 
     public synchronized void post() {
+        List<Integer> up = serversUp();
+        postsSinceChange = up.equals(upAtLastPost) ? postsSinceChange + 1 : 0;
+        upAtLastPost = up;
         Totals now = totals();
         Totals cpuBefore = history.get(Math.max(0, history.size() - CPU_POSTS));
         history.add(now);
@@ -72,12 +78,23 @@ public final class LoadBoard {
 
     /** The loads of the servers that are up. */
     List<Load> read() {
+        return serversUp().stream()
+                .flatMap(server -> parts.liveness().announced(server, SUBJECT).stream())
+                .map(json -> Json.read(json, Load.class))
+                .toList();
+    }
+
+    /** Whether the loads may lack some of the last minute. A server that stops takes its counts with it, and starts with none. */
+    public boolean isPartial() {
+        return !serversUp().equals(upAtLastPost) || postsSinceChange < RESULT_POSTS;
+    }
+
+    private List<Integer> serversUp() {
         Liveness liveness = parts.liveness();
         return liveness.members().stream()
-                .filter(member -> liveness.isUp(member.id())
-                        || member.id() == parts.self().id())
-                .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
-                .map(json -> Json.read(json, Load.class))
+                .map(Member::id)
+                .filter(server ->
+                        liveness.isUp(server) || server == parts.self().id())
                 .toList();
     }
 

@@ -80,7 +80,7 @@ public final class OperatorRoutes {
                     prefix.ifPresent(text -> status.put("own_query_prefix", text));
                     List<LoadBoard.Load> all = loads.read();
                     FixCounts fixes = all.stream().map(LoadBoard.Load::fixes).reduce(FixCounts.ZERO, FixCounts::plus);
-                    return Json.write(status.putPOJO("loads", all).putPOJO("fixes", fixes.summary()));
+                    return Json.write(status.putPOJO("loads", all).putPOJO("fixes", fixes.summary(loads.isPartial())));
                 },
                 bodies.executor(true));
     }

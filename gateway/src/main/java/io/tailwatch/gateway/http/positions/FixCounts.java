@@ -30,7 +30,8 @@ public record FixCounts(
             long received,
             long accepted,
             long withMaxAge,
-            @Nullable Long toResultMs) {}
+            @Nullable Long toResultMs,
+            boolean partial) {}
 
     /** Since the server started. */
     public static FixCounts of(MeterRegistry meters) {
@@ -68,11 +69,12 @@ public record FixCounts(
                 deliveryMs + sign * other.deliveryMs);
     }
 
-    public Summary summary() {
+    public Summary summary(boolean partial) {
         return new Summary(
                 received,
                 accepted,
                 withMaxAge,
-                timed == 0 || events == 0 ? null : toCloseMs / timed + deliveryMs / events);
+                timed == 0 || events == 0 ? null : toCloseMs / timed + deliveryMs / events,
+                partial);
     }
 }
