@@ -74,5 +74,4 @@ java -cp 'benchmarks/target/classes:cli/target/lib/*' io.tailwatch.tools.archive
 ## Not done
 
 - The writer's lag during a large case was not measured.
-- The warnings on the page give ticks, and not clock times.
 - `token add` does not know the archive's file.
