@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -488,8 +489,12 @@ class RidesIntakeTest {
     @Test
     void aRefusedTokenFailsTheTask() {
         cluster.proxy = method -> 401;
-        write(1, "start", now, "");
-        assertThatThrownBy(worker::drain).isInstanceOf(ConnectException.class).hasMessageContaining("401");
+        try (StubWorker refused = new StubWorker(1, context -> new RidesIntake(settings, context, state))) {
+            refused.write(0, now, "start1", "{'ride':1,'event':'start','rider':5}");
+            assertThatThrownBy(refused::drain)
+                    .isInstanceOf(ConnectException.class)
+                    .hasMessageContaining("401");
+        }
     }
 
     @Test
@@ -548,5 +553,17 @@ class RidesIntakeTest {
         write(1, "start", now, "");
         worker.drain();
         assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka/kafka-records-that-only-a-timestamp-orders.md",
+            withExceptions = AssertionError.class)
+    void aStartWithNoTimeThatIsRepeatedAfterItsEndRevivesNothing() throws InterruptedException {
+        write(1, "start", now - 2, "");
+        write(1, "end", now - 1, "");
+        write(1, "start", now, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
     }
 }

@@ -73,8 +73,12 @@ final class Report {
         }
     }
 
-    /** For the newest tick of its own history. Another's may be of another length, and so have any number. */
-    synchronized void advancedTo(long tick) {
+    /**
+     * For the newest tick of its own history. Another's may be of another length, and so have any number.
+     *
+     * @param through the last tick of the shard that is furthest behind
+     */
+    synchronized void advancedTo(long tick, long through) {
         newestTick = tick;
         advancedNanos = System.nanoTime();
         if (unreportedTicks++ == TICKS_BETWEEN_REPORTS) {
@@ -83,7 +87,7 @@ final class Report {
             say(String.format(
                     Locale.ROOT,
                     "Archived through tick %d: %,d positions in %,d bytes%s",
-                    tick,
+                    through,
                     positions,
                     bytes,
                     each));
