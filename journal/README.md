@@ -201,6 +201,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
 | [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | In part. Force is gone: see [no-force](no-force.md). |
 | [one-reader](one-reader.md) | How do a standby and the archive read another cluster? | Through one reader, to which each brings its credentials and addresses | Yes |
+| [archive-wording](archive-wording.md) | How does an archive tell an agent what it lacks? | Refusals keep typed parts, and are worded at the door | Yes |
 | [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | In part. The state topic and `carry.late.ms` are gone: see [kafka-without-state](kafka-without-state.md) and [kafka-arrears](kafka-arrears.md). |
 | [a-hole-shows](a-hole-shows.md) | How does a subscriber see that positions have stopped? | Each shard tells every region its tick's count, which rides in the parts' labels | Yes |
 | [an-order-that-founds-once](an-order-that-founds-once.md) | How can a job that restarts order a founding safely? | The order is a time in `config.json`, and only processes that were running then obey | Yes |

@@ -4,6 +4,8 @@ The archive of positions, and `incident`. [The list of areas](../README.md) expl
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [refusals-gave-ticks-and-paths](refusals-gave-ticks-and-paths.md) | An agent was refused in tick numbers, with the server's path | fixed |
+| [time-to-come-was-a-gap](time-to-come-was-a-gap.md) | A time that was to come was taken for a gap | fixed |
 | [cut-stream-passed-for-its-end](cut-stream-passed-for-its-end.md) | Behind a proxy that speaks HTTP/1.0, a restart stopped shards of the archive for good | fixed |
 | [hole-noted-before-its-ticks-were-synced](hole-noted-before-its-ticks-were-synced.md) | A power cut could lose the ticks before a hole, unreported | fixed |
 | [archive-kept-its-first-certificate](archive-kept-its-first-certificate.md) | The archive served its first certificate until it was restarted | fixed |

@@ -4,6 +4,7 @@ Sending, subscriptions, repeats and `RideEvidence`. [The list of areas](../READM
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [clock-ahead-ran-away-with-its-ticks](clock-ahead-ran-away-with-its-ticks.md) | `LatestFixes` gave a phone whose clock was ahead ever later ticks | fixed |
 | [calls-not-divided-by-bytes](calls-not-divided-by-bytes.md) | `addQueries` and `send` failed with 413 within their limits | fixed |
 | [flowing-event-taken-for-silence](flowing-event-taken-for-silence.md) | The Java client took a large event for silence, and its second streams starved the feed | fixed |
 | [other-clusters-server-ended-streams](other-clusters-server-ended-streams.md) | With `withCluster`, another cluster's address ended subscriptions and exports | fixed |

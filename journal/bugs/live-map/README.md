@@ -4,6 +4,12 @@ The rider's, the incident's and the cluster's view. [The list of areas](../READM
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [archive-hole-read-as-a-silent-rider](archive-hole-read-as-a-silent-rider.md) | A hole in the archive read as a silent rider | fixed |
+| [case-form-guessed-and-forgot](case-form-guessed-and-forgot.md) | The form for a past ride guessed at a time, and mixed up its messages | fixed |
+| [dead-servers-counts-put-off-the-alarm](dead-servers-counts-put-off-the-alarm.md) | A dead server's counts put off RIDER SILENT | fixed |
+| [dead-servers-teams-and-live-ones-down](dead-servers-teams-and-live-ones-down.md) | A dead server's team was said to work, and a running server to be down | fixed |
+| [reload-left-the-pages-query](reload-left-the-pages-query.md) | A reload could leave the page's own query standing | fixed |
+| [ride-named-version-did-not-open](ride-named-version-did-not-open.md) | A ride named `version` gave "No server answers" | fixed |
 | [incident-view-wrong-vehicles](incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | fixed |
 | [map-counted-unknown-ticks](map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | fixed |
 | [map-dropped-the-alarm](map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | fixed |
