@@ -9,6 +9,7 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.model.Schedule;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -33,9 +34,9 @@ class OldGenerationsTest {
         succeed(succession);
         log = log.restored();
 
-        log.pass(AFTER_OUTAGE, AFTER_OUTAGE + KEPT - 5);
+        fix(AFTER_OUTAGE, AFTER_OUTAGE + KEPT - 5);
         assertThat(isForgotten()).isFalse();
-        log.pass(AFTER_OUTAGE + KEPT - 4, AFTER_OUTAGE + KEPT + 1);
+        fix(AFTER_OUTAGE + KEPT - 4, AFTER_OUTAGE + KEPT + 1);
         assertThat(isForgotten()).isTrue();
     }
 
@@ -46,12 +47,12 @@ class OldGenerationsTest {
         log.apply("{\"v1\":\"KeepEnded\",\"ticks\":%d}".formatted(KEPT).getBytes(UTF_8));
         succeed(succession);
 
-        log.pass(AFTER_OUTAGE, AFTER_OUTAGE);
+        fix(AFTER_OUTAGE, AFTER_OUTAGE);
         assertThat(isForgotten()).isTrue();
     }
 
     private void succeed(Succession succession) {
-        log.pass(START - 2 * KEPT, START);
+        fix(START - 2 * KEPT, START);
         switch (succession) {
             case RENEWAL -> {
                 log.apply(new Command.Suspend(0, 0, 0));
@@ -63,8 +64,12 @@ class OldGenerationsTest {
                 log.apply(new Command.SettleCopy(12, true));
             }
         }
-        log.pass(START + 1, SUCCEEDED + 3);
+        fix(START + 1, SUCCEEDED + 3);
         assertThat(isForgotten()).isFalse();
+    }
+
+    private void fix(long fromTick, long untilTick) {
+        LongStream.rangeClosed(fromTick, untilTick).forEach(tick -> log.apply(new Command.Fix(tick)));
     }
 
     private boolean isForgotten() {
