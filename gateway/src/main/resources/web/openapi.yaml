@@ -1000,6 +1000,7 @@ components:
               url: {type: string}
               zone: {type: string}
               up: {type: boolean}
+              answers: {type: boolean, description: Also true of one that is not up because it has no majority.}
               retiring: {type: boolean}
               draining: {type: [string, 'null'], description: 'Why it is giving work to the others, if it is.'}
         retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
@@ -1115,6 +1116,7 @@ components:
             received: {type: integer, format: int64}
             accepted: {type: integer, format: int64}
             with_max_age: {type: integer, format: int64, description: Those that came in batches with max_age_ms.}
+            partial: {type: boolean, description: 'Whether a server has stopped or started within that minute, so that some may be left out.'}
             to_result_ms: {type: [integer, 'null'], description: "The mean time from an accepted fix that stated its own time until its tick's results were written."}
         loads:
           type: array
