@@ -64,7 +64,7 @@ In those seconds 30 to 45 threads want the four cores, so every step takes ten t
 | Compiled code | 3.5 |
 | The kernel and the JVM | 7.5 |
 
-These four changes are in `benchmarks/one-batch-backlog.patch`, with their tests. They are not in the product, since the test showed no gain from them.
+The first three of these changes are in `benchmarks/one-batch-backlog.patch`, and the fourth in `newer-checkpoint.patch`, with their tests. They are not in the product, since the test does not pass with them.
 
 | Change | Its own gain |
 | --- | --- |
@@ -102,5 +102,47 @@ With `all-down` alone, each failed its one run on a busy host. An hour earlier t
 **What stands in the way.** A batch still waits for four other servers, and one of them is often in its second young collection: 30 to 90 ms of CPU, and 100 to 600 by the clock.
 Heartbeats share one thread with all traffic between servers, so that thread too stands still for 400 ms at a time, and leaders are replaced for it. Touching the heaps' margins took 5.5 core-seconds of a restart.
 Timers' code runs 4 to 40 times a second, and the JVM first notices a method after 1,024 calls. Compiling it sooner is the next thing to try.
+
+## On cores of its own
+
+A full host had hidden what those changes do. We gave each run four virtual cores of its own, on a host that was otherwise busy.
+We also timed each stream's backlog from the history, since one run's verdict says little.
+
+**No single cost fills the cores.** About 100 requests a second keep all four busy for 30 s after a restart. By async-profiler, 10 to 25 s after the start:
+
+| Of the servers' samples | |
+| --- | ---: |
+| The interpreter | 31% |
+| The compilers | 24% |
+| The JVM's own code, stubs and adapters | 19% |
+| The quick compiler's code | 12% |
+| The kernel | 7% |
+| Optimised or inlined code | 7% |
+
+The dearest part of the product was the control group's state machine, with under 5%. So we tried compiling sooner, with one run of `all-down` each. None broke a promise.
+
+| Flags | Well after the first start, s | After the restart, s |
+| --- | ---: | ---: |
+| As shipped | 7 | 25 |
+| A method is noticed after 128 calls, not 1,024 | 11 | 25 |
+| That, with no delay for untrained methods and higher thresholds for the optimiser | 17 | 23 |
+| That notice, and no optimising compiler at all | 4 | 16 |
+
+Noticing sooner only moves the time into the quick compiler. The last row still filled the cores, and would leave matching slow for good. So no flag has changed.
+
+**The backlog was three batches in a row:** the ticks that are too old to keep, the 50 that weigh a batch, and the rest. Each took 0.1 to 1.2 s, and one stall in any of them was enough.
+
+| Seed 31 | Median backlog, s | Each run's slowest, s | Streams over 1.25 s | Runs that passed |
+| --- | ---: | --- | ---: | ---: |
+| Without them | 0.97 | 1.92, 2.19, 1.15 | 6 of 21 | 1 of 3 |
+| All four changes, beside the last two of those | 0.46 | 0.53, 1.41 | 1 of 14 | 1 of 2 |
+| The first three, on later code and with nothing beside them to compare | 0.7 | 1.46, 1.37, 1.18 | 2 of 21 | 0 of 3 |
+
+No run had `NO_RECOVERY`: each was well 21 to 27 s after the outage. That was seen only on a full host.
+
+After the first pair we took the patch for the cure, and brought it up to date. It does shorten the usual backlog. But the limit is on the slowest event of a run, and that gained too little for 500 lines on the way out, so it stays a patch.
+
+**What stands in the way.** One batch still takes 0.2 to 1.1 s to its first event, and up to 0.8 s more to its last, where other streams of the same moment take 0.1 s. We did not tell the server's writing from the test's reading.
+Nor is it only the long backlog. The last run's one breach came after `majority-down`, 22 ticks into a resume, at 1.34 s.
 
 **Test.** `DeliveryTest.streamsThatAreFarBehindDoNotRestAfterWaitingForACore`.
