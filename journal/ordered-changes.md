@@ -41,7 +41,7 @@ At first such a change counted as made at the row's old time, so [an older start
 | **A further row, under the feed `.`, which no query can have** | It raises no floor, and 0.7.0 takes it for another feed's. An addition needs none, since its version is a time. A feed's end is dated in the feed's row. |
 
 `MixedChangesTest` makes any three changes with a version, a time, both or neither, holds up any of them, and then delivers all again. It found two histories that reasoning had missed.
-An older start with the standing query's body gave it that older time, and so let in a second older start. The addition's time is now kept, unless the start has a partition and offset: the rides sink's upgrade needs the ride's own order, since a lagging sink adds a query after its ride's end.
+An older start with the standing query's body gave it that older time, and so let in a second older start. The addition's time is now kept, unless the start has [one reserved partition](bugs/queries/queued-change-undid-a-put.md): the rides sink's upgrade needs the ride's own order, since a lagging sink adds a query after its ride's end.
 The other stays. A plain end of an id that has already ended [is taken for a late copy](bugs/queries/late-copy-turns-away-the-next-change.md), and cancels no addition that was given up.
 
 ## Tests

@@ -320,8 +320,7 @@ final class OrderedChanges {
                 if (!restated.names().equals(newest.names()) || newest.asOf() == StandingQuery.NO_TIME) {
                     Admission.requireRoomForRow(draft, id, limit);
                 }
-                // A queue's record takes the query over with its ride's order, as the rides sink does at its upgrade.
-                if (sequence == null) {
+                if (!Sequence.areComparable(sequence, Sequence.TAKEOVER)) {
                     UntimedChanges.noteAddition(draft, newest, asOf);
                 }
                 draft.queries = draft.queries.changing(newest, restated);

@@ -232,6 +232,17 @@ class OrderedChangesTest {
     }
 
     @Test
+    void aQueuesOlderStartAndEndLeaveAQueryThatHasNoTime() {
+        log.add(NOW, query("ride", "2", FEED));
+
+        assertThat(outcomes(
+                        NOW,
+                        start("ride", "2", NOW - 600).at(new Sequence(0, 0)),
+                        end("ride", NOW - 540).at(new Sequence(0, 1))))
+                .containsExactly(APPLIED, SUPERSEDED);
+    }
+
+    @Test
     void aQueryThatHasNoTimeOutlastsAnOlderEndAfterARestoreToo() {
         log.atSecond(NOW).add(NOW, query("ride", "2", FEED));
         AppliedLog restored = AppliedLog.successor().atSecond(NOW + 60);
@@ -349,7 +360,7 @@ class OrderedChangesTest {
     void aQueueTakesOverAQueryThatALaggingSinkAddedAfterItsRidesEnd() {
         log.add(NOW, query("ride", "1", FEED));
 
-        assertThat(outcomes(NOW, start("ride", "1", NOW - 9).at(new Sequence(0, 0)), end("ride", NOW - 5)))
+        assertThat(outcomes(NOW, start("ride", "1", NOW - 9).at(Sequence.TAKEOVER), end("ride", NOW - 5)))
                 .containsOnly(APPLIED);
     }
 

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -263,13 +264,13 @@ final class RidesUpgrade implements AutoCloseable {
             List<Change> changes = new ArrayList<>();
             ofRunning.forEach((id, past) -> {
                 Query named = named(Objects.requireNonNull(running.get(id)).query(), past.latest.id());
+                // Until it has a time, a query counts as of when it was added, which a lagging sink did after its end.
+                changes.add(Change.start(named, AsOf.instant(past.asOf - 1)).at(Sequence.TAKEOVER));
                 if (past.latest.ends()) {
-                    // Until it has a time, a query counts as of when it was added, which a lagging sink did after its
-                    // end.
-                    changes.add(startJustBefore(named, past));
                     changes.add(end(past));
                 } else {
-                    changes.add(start(named, past, isSettledHere(past, doubted.get(id), StandingQuery::firstTick)));
+                    start(named, past, isSettledHere(past, doubted.get(id), StandingQuery::firstTick))
+                            .ifPresent(changes::add);
                 }
                 past.tiedEnds.forEach(mark -> changes.add(end(Past.of(mark, past.markedMillis))));
             });
@@ -294,20 +295,15 @@ final class RidesUpgrade implements AutoCloseable {
         }
 
         /** A start that is delivered again may differ from the query, and must then replace it. So this comes just before it. */
-        private Change start(Query named, Past past, boolean isSettled) {
+        private Optional<Change> start(Query named, Past past, boolean isSettled) {
             Sequence sequence = past.latest.sequence();
             if (isSettled) {
-                return Change.start(named, AsOf.instant(past.asOf)).at(sequence);
+                return Optional.of(Change.start(named, AsOf.instant(past.asOf)).at(sequence));
             }
             return sequence == null || sequence.offset() == 0
-                    ? startJustBefore(named, past)
-                    : Change.start(named, AsOf.instant(past.asOf))
-                            .at(new Sequence(sequence.partition(), sequence.offset() - 1));
-        }
-
-        /** Only a start with a sequence lets the ride's records count that are older than its query. */
-        private Change startJustBefore(Query named, Past past) {
-            return Change.start(named, AsOf.instant(past.asOf - 1)).at(new Sequence(0, 0));
+                    ? Optional.empty()
+                    : Optional.of(Change.start(named, AsOf.instant(past.asOf))
+                            .at(new Sequence(sequence.partition(), sequence.offset() - 1)));
         }
 
         private Change end(Past past) {
