@@ -1,6 +1,7 @@
 package io.tailwatch.benchmarks.delivery;
 
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
@@ -12,6 +13,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
@@ -19,15 +21,23 @@ import io.vertx.core.net.PemTrustOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /** Readers that only find where each event ends, so that they take little of the machine. The first also checks its results. */
 final class Subscribers {
     private static final int CHECKED_EVERY = 5;
     private static final int LINES_AN_EVENT = 3;
+    private static final int EXAMPLES = 5;
+    private static final long PAUSE_MILLIS = 100;
+
+    /** How long the last events are awaited. */
+    private static final int LAST_PAUSES = 100;
 
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
@@ -35,6 +45,7 @@ final class Subscribers {
     private final FakeFleet fleet;
     private final StepTimes steps;
     private final LongAdder events = new LongAdder();
+    private final LongAdder reopened = new LongAdder();
 
     /** The chunks of some events. */
     private final Queue<List<Buffer>> kept = new ConcurrentLinkedQueue<>();
@@ -63,20 +74,10 @@ final class Subscribers {
                 ? vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(100_000))
                 : clients.get(clients.size() % 8);
         clients.add(client);
-        Reader reader = new Reader(json, keeps);
+        Reader reader = new Reader(client, server, subject, fromTick, json, keeps);
         ((VertxInternal) vertx).createEventLoopContext().runOnContext(_ -> {
             Thread.currentThread().setName("subscribers");
-            client.request(
-                            HttpMethod.GET,
-                            server.httpPort(),
-                            server.host(),
-                            "/v1/" + subject + "/results?keepalive_ms=300000&from=" + fromTick)
-                    .compose(request -> request.putHeader("Accept", json ? "*/*" : FeedCodec.MEDIA_TYPE)
-                            .send())
-                    .onSuccess(response -> response.handler(reader::read)
-                            .endHandler(
-                                    _ -> System.err.println("A stream ended, with status " + response.statusCode())))
-                    .onFailure(failure -> System.err.println("A stream did not open: " + failure));
+            reader.connect();
         });
     }
 
@@ -85,17 +86,34 @@ final class Subscribers {
         isWarm = true;
     }
 
-    /** Says whether every event came, and every one that was kept is right. */
-    boolean report(int ticks) {
-        long right = kept.stream()
-                .map(this::decode)
-                .filter(event -> event.results().stream()
-                        .allMatch(result -> result.status() != Status.INCOMPLETE && fleet.isRight(result)))
-                .count();
+    /** Says whether every event came, and every result that was kept is whole and right. */
+    boolean report(int ticks) throws InterruptedException {
         long due = (long) ticks * clients.size();
+        for (int i = 0; i < LAST_PAUSES && events.sum() < due; i++) {
+            Thread.sleep(PAUSE_MILLIS);
+        }
+        List<Result> results =
+                kept.stream().flatMap(event -> decode(event).results().stream()).toList();
+        Map<Boolean, List<Result>> byIncomplete =
+                results.stream().collect(Collectors.partitioningBy(result -> result.status() == Status.INCOMPLETE));
+        List<Result> incomplete = byIncomplete.getOrDefault(true, List.of());
+        List<Result> wrong = byIncomplete.getOrDefault(false, List.of()).stream()
+                .filter(result -> !fleet.isRight(result))
+                .toList();
         System.out.printf(
-                "%d of %d events came; %d of the %d checked are right%n", events.sum(), due, right, kept.size());
-        return events.sum() == due && right == kept.size();
+                "%d of %d events came, and streams were opened again %d times%n", events.sum(), due, reopened.sum());
+        System.out.printf(
+                "Of the %d results checked, %d are incomplete and %d wrong%n",
+                results.size(), incomplete.size(), wrong.size());
+        incomplete.stream().limit(EXAMPLES).forEach(result -> System.out.println("Incomplete: " + result));
+        wrong.stream()
+                .limit(EXAMPLES)
+                .forEach(result -> System.out.printf(
+                        "Wrong: %s, named %s, in place of %s%n",
+                        result,
+                        Arrays.toString(result.names().vehicles()),
+                        fleet.resultOf(result.query(), result.tick())));
+        return events.sum() == due && incomplete.isEmpty() && wrong.isEmpty();
     }
 
     private FeedEvent decode(List<Buffer> chunks) {
@@ -109,9 +127,13 @@ final class Subscribers {
     }
 
     private final class Reader {
+        private final HttpClient client;
+        private final Member server;
+        private final String subject;
         private final boolean json;
         private final boolean keeps;
         private List<Buffer> event = new ArrayList<>();
+        private long nextTick;
         private int read;
 
         /** Of a frame: the bytes of its length so far, and those that it has left. Of JSON: its line breaks so far. */
@@ -119,9 +141,36 @@ final class Subscribers {
 
         private long bytesLeft;
 
-        Reader(boolean json, boolean keeps) {
+        Reader(HttpClient client, Member server, String subject, long fromTick, boolean json, boolean keeps) {
+            this.client = client;
+            this.server = server;
+            this.subject = subject;
+            nextTick = fromTick;
             this.json = json;
             this.keeps = keeps;
+        }
+
+        /** A server that loses its majority ends its streams, and cold ones that share a process may. */
+        void connect() {
+            event = new ArrayList<>();
+            marks = 0;
+            bytesLeft = 0;
+            client.request(
+                            HttpMethod.GET,
+                            server.httpPort(),
+                            server.host(),
+                            "/v1/" + subject + "/results?keepalive_ms=300000&from=" + nextTick)
+                    .compose(request -> request.putHeader("Accept", json ? "*/*" : FeedCodec.MEDIA_TYPE)
+                            .send())
+                    .expecting(HttpResponseExpectation.SC_OK)
+                    .compose(response -> response.handler(this::read).end())
+                    .onComplete((_, failure) -> {
+                        System.err.printf(
+                                "The stream of %s ended before tick %d%s%n",
+                                subject, nextTick, failure == null ? "" : ": " + failure);
+                        reopened.increment();
+                        vertx.setTimer(PAUSE_MILLIS, _ -> connect());
+                    });
         }
 
         void read(Buffer chunk) {
@@ -156,6 +205,7 @@ final class Subscribers {
         private void endEvent() {
             steps.passed(StepTimes.Step.RECEIVED);
             events.increment();
+            nextTick++;
             if (keeps && isWarm && read++ % CHECKED_EVERY == 0) {
                 kept.add(event);
             }

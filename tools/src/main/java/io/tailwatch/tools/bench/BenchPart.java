@@ -64,8 +64,12 @@ public record BenchPart(int index, int count, long startSeconds) {
 
     /** Whether this part knows the vehicle's positions. Every id, sent or not, belongs to some part. */
     boolean sends(long vehicle) {
-        long owner = vehicle % (count + 1);
-        return isWhole() || owner == index || owner == count;
+        return isWhole() || vehicle % (count + 1) == index || shares(vehicle);
+    }
+
+    /** Whether the other parts send this vehicle too. */
+    boolean shares(long vehicle) {
+        return !isWhole() && vehicle % (count + 1) == count;
     }
 
     long startMillis(long nowMillis, long setUpMillis) {

@@ -88,9 +88,10 @@ final class BenchReport {
         return lines;
     }
 
-    List<String> verdict(String doubts, int samples, String sampleKinds, Faults faults) {
+    List<String> verdict(String doubts, String due, int samples, String sampleKinds, Faults faults) {
         List<String> lines = new ArrayList<>();
         lines.add(line("Unknown outcomes", "%s", doubts));
+        lines.add(line("Due", "%s", due));
         lines.add(line("Samples", "%s", sampleKinds));
         lines.add(line(
                 "Checked",

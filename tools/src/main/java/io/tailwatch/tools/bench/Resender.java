@@ -12,8 +12,8 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.IntStream;
 
 /**
- * Learns the outcomes that a fault hid, by sending those positions again. It waits until their tick is over, so that it saves
- * nothing that the measured sender did not.
+ * Learns the outcomes that a fault hid or another part decided, by sending those positions again. It waits until their tick
+ * is over, so that it saves nothing that the measured sender did not.
  */
 final class Resender {
     /** Enough to clear a second of the city in a few, and few enough not to be a load of its own. */
@@ -42,12 +42,10 @@ final class Resender {
         this.sent = sent;
     }
 
-    /** Takes on what is unknown of the batch that began at this index of its tick. */
-    void add(PositionBatch batch, int from, Receipt receipt) {
-        if (receipt.count(Outcome.UNKNOWN) > 0) {
-            int[] places = IntStream.range(0, batch.size())
-                    .filter(i -> receipt.outcome(i) == Outcome.UNKNOWN)
-                    .toArray();
+    /** Notes the receipt for the batch that began at this index of its tick, and takes on what it leaves in doubt. */
+    void settled(PositionBatch batch, int from, Receipt receipt) {
+        int[] places = sent.settled(batch, from, receipt);
+        if (places.length > 0) {
             count(1);
             doubts.add(new Doubt(
                     batch.select(places),

@@ -10,6 +10,7 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.tools.Faults;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Checks that each query gets one result for each of its ticks, in order, and that each is ranked and named as it must be. */
@@ -124,6 +125,26 @@ final class ResultChecker {
         }
         Arrays.parallelPrefix(due, Long::sum);
         return Arrays.copyOf(due, due.length - 1);
+    }
+
+    /** How many results the cluster promised, which is fewer than were asked for if it added queries late. */
+    synchronized String describeDue() {
+        long due = 0;
+        long forgone = 0;
+        int lateQueries = 0;
+        for (int i = 0; i < promisedFirst.length; i++) {
+            Query query = plan.queries().get(i);
+            long first = Math.min(promisedFirst[i], query.untilTick() + 1);
+            due += query.untilTick() + 1 - first;
+            forgone += first - query.fromTick();
+            lateQueries += first > query.fromTick() ? 1 : 0;
+        }
+        return String.format(
+                Locale.ROOT,
+                "%,d results; %,d queries began later than asked, by %,d ticks in all",
+                due,
+                lateQueries,
+                forgone);
     }
 
     synchronized int mostStaleTicks() {

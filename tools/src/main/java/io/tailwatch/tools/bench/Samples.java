@@ -8,6 +8,7 @@ import io.tailwatch.simulator.Traffic;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps a few answers of every tick for each kind of rider, so that the ones to check can be chosen once the run's faults are known.
@@ -32,6 +34,9 @@ final class Samples {
     private final int keptOfAKind;
     private final Comparator<Result> byLot;
     private final NavigableMap<Long, Map<Hardship, NavigableSet<Result>>> kept = new TreeMap<>();
+
+    /** By tick, how many results have been chosen. */
+    private final Map<Long, Integer> drawn = new HashMap<>();
 
     Samples(QueryPlan plan, int wanted, long seed) {
         this.plan = plan;
@@ -58,8 +63,8 @@ final class Samples {
     }
 
     /**
-     * Takes out the wanted number, with the kinds of costly rider in turn. Up to half are from the ticks in and just after the
-     * disturbances, the worst first, and the rest are spread over the run.
+     * Takes out the wanted number. Half are spread over the run whatever happened, so all parts of it check those. The others
+     * are from the ticks in and just after the disturbances, the worst first, or else from the ticks between.
      */
     synchronized List<Result> choose(LongPredicate isKnowable, List<Disturbance> disturbances) {
         kept.keySet().removeIf(tick -> !isKnowable.test(tick));
@@ -71,8 +76,16 @@ final class Samples {
                     kept.subMap(last, false, last + AFTERMATH_TICKS, true).keySet());
         }
         List<Result> chosen = new ArrayList<>();
-        draw(List.copyOf(troubled), wanted / 2, chosen);
-        draw(spread(kept, wanted - chosen.size()), wanted, chosen);
+        List<Long> even = spread(kept, wanted - wanted / 2);
+        draw(even, wanted - wanted / 2, chosen);
+        draw(List.copyOf(troubled), wanted, chosen);
+        NavigableMap<Long, ?> between = new TreeMap<>(kept);
+        between.keySet().removeAll(drawn.keySet());
+        draw(
+                Stream.concat(spread(between, wanted - chosen.size()).stream(), even.stream())
+                        .toList(),
+                wanted,
+                chosen);
         return chosen;
     }
 
@@ -102,6 +115,7 @@ final class Samples {
         return spread;
     }
 
+    /** A tick gives up its results in one order, so parts that turn to the same tick check the same. */
     private void draw(List<Long> ticks, int upTo, List<Result> chosen) {
         for (int before = -1; before < chosen.size(); ) {
             before = chosen.size();
@@ -111,8 +125,8 @@ final class Samples {
                         .toList();
                 if (chosen.size() < upTo && !kinds.isEmpty()) {
                     // The first kind is the ordinary one, which gets two in three.
-                    int turn = chosen.size();
-                    int kind = turn % 3 > 0 || kinds.size() == 1 ? 0 : 1 + turn / 3 % (kinds.size() - 1);
+                    long turn = Traffic.sparse(tick) % Integer.MAX_VALUE + drawn.merge(tick, 1, Integer::sum);
+                    int kind = turn % 3 > 0 || kinds.size() == 1 ? 0 : 1 + Math.floorMod(turn / 3, kinds.size() - 1);
                     chosen.add(kinds.get(kind).removeFirst());
                 }
             }

@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Enough to rebuild exactly the accepted positions from the seeded traffic: which ones were refused, and a digest that
  * proves the traffic to be the same. Keeping the positions themselves would take 32 MB a tick. Thread-safe.
  */
 final class SentPositions {
+    private final BenchPart part;
     private final Map<Long, Integer> digests = new HashMap<>();
     private final Map<Long, BitSet> refused = new HashMap<>();
 
@@ -26,6 +28,10 @@ final class SentPositions {
     private long everInDoubt;
     private long foundSaved;
 
+    SentPositions(BenchPart part) {
+        this.part = part;
+    }
+
     void generated(PositionBatch tick) {
         int digest = digest(tick);
         synchronized (this) {
@@ -33,20 +39,27 @@ final class SentPositions {
         }
     }
 
-    /** Notes the receipt for the batch that began at this index of its tick. */
-    void settled(int from, Receipt receipt) {
+    /**
+     * Notes the receipt for the batch that began at this index of its tick. Returns the places in the batch that it leaves in
+     * doubt: the unknown ones, and the refused ones that another part may have saved.
+     */
+    int[] settled(PositionBatch batch, int from, Receipt receipt) {
         if (receipt.count(Outcome.ACCEPTED) == receipt.codes().length) {
-            return;
+            return new int[0];
         }
+        int[] doubtful = IntStream.range(0, batch.size())
+                .filter(i -> receipt.outcome(i) == Outcome.UNKNOWN
+                        || (receipt.outcome(i) != Outcome.ACCEPTED && part.shares(batch.vehicles()[i])))
+                .toArray();
         synchronized (this) {
             BitSet indexes = refused.computeIfAbsent(receipt.tick(), _ -> new BitSet());
             for (int i = 0; i < receipt.codes().length; i++) {
                 indexes.set(from + i, receipt.outcome(i) != Outcome.ACCEPTED);
             }
-            long unknown = receipt.count(Outcome.UNKNOWN);
-            inDoubt.merge(receipt.tick(), unknown, Long::sum);
-            everInDoubt += unknown;
+            inDoubt.merge(receipt.tick(), (long) doubtful.length, Long::sum);
+            everInDoubt += doubtful.length;
         }
+        return doubtful;
     }
 
     /** Notes a final receipt for the positions at these indexes of their tick, whose outcomes had been unknown. */

@@ -11,6 +11,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ResultNames;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
@@ -82,6 +83,26 @@ class BenchChecksTest {
     }
 
     @Test
+    void aQueryThatBeganLateExplainsTheResultsThatItLacks() {
+        ResultChecker checker = new ResultChecker(plan, new Faults(), 0);
+        assertThat(checker.describeDue()).startsWith("4 results; 0 queries");
+
+        checker.acknowledged(new StandingQuery(query, FIRST + 3, query.untilTick()));
+
+        assertThat(checker.describeDue()).isEqualTo("1 results; 1 queries began later than asked, by 3 ticks in all");
+    }
+
+    @Test
+    void aServerSeenDownMarksTheTicksUpToThenThatTheRunHas() {
+        List<Tally> tallies = Stream.generate(Tally::new).limit(10).toList();
+
+        assertThat(Disturbance.upTo(105, FIRST, tallies)).contains(new Disturbance(103, tallies.subList(3, 6)));
+        assertThat(Disturbance.upTo(100, FIRST, tallies)).contains(new Disturbance(100, tallies.subList(0, 1)));
+        assertThat(Disturbance.upTo(99, FIRST, tallies)).isEmpty();
+        assertThat(Disturbance.upTo(112, FIRST, tallies)).isEmpty();
+    }
+
+    @Test
     void aTieInTheWrongOrderIsAFault() {
         Faults faults = new Faults();
         Result result = new Result(
@@ -143,7 +164,7 @@ class BenchChecksTest {
     private long sampleFaults(Outcome reported, Outcome whenResent) {
         PartTraffic traffic = WORKLOAD.newTraffic(GRAPH);
         Oracle cluster = new Oracle(GRAPH, WINDOW);
-        SentPositions sent = new SentPositions();
+        SentPositions sent = new SentPositions(BenchPart.WHOLE);
         Samples samples = new Samples(plan, WORKLOAD.samples(), 1);
         for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
             PositionBatch batch = traffic.next(tick);
@@ -151,7 +172,7 @@ class BenchChecksTest {
             byte[] codes = new byte[batch.size() - last];
             Arrays.fill(codes, reported.code());
             sent.generated(batch);
-            sent.settled(last, new Receipt(tick, codes));
+            sent.settled(batch.slice(last, batch.size()), last, new Receipt(tick, codes));
             if (reported == Outcome.UNKNOWN) {
                 Arrays.fill(codes, whenResent.code());
                 sent.resent(IntStream.range(last, batch.size()).toArray(), new Receipt(tick, codes));

@@ -3,21 +3,30 @@ package io.tailwatch.tools.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.client.Receipt;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.tools.Faults;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** No part sees all vehicles, yet together they must catch whatever one oracle would. */
@@ -58,7 +67,7 @@ class SplitRunTest {
                 .toList();
         QueryPlan plan = new QueryPlan(workload(index), parts.get(index), FIRST);
         Oracle cluster = new Oracle(GRAPH, WINDOW);
-        SentPositions sent = new SentPositions();
+        SentPositions sent = new SentPositions(workload(index).part());
         Samples samples = new Samples(plan, 64, 1);
         for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
             for (int i = 0; i < PARTS; i++) {
@@ -94,6 +103,57 @@ class SplitRunTest {
                         batch -> new PositionBatch(
                                 batch.tick(), batch.vehicles(), batch.edgeIds(), new int[batch.size()])))
                 .isPositive();
+    }
+
+    @Test
+    void aPartThatMissedATickLearnsWhatTheOthersSavedOfItsSharedRiders() throws InterruptedException {
+        BenchPart part = workload(0).part();
+        PositionBatch batch = workload(0).newTraffic(GRAPH).next(FIRST);
+        SentPositions sent = new SentPositions(part);
+        Resender resender = new Resender(
+                again -> CompletableFuture.completedFuture(new Receipt(FIRST, new byte[again.size()])),
+                new Schedule(false, 1000, 500),
+                InstantSource.system(),
+                sent);
+        sent.generated(batch);
+
+        resender.settled(batch, 0, PositionLoad.refused(batch));
+        assertThat(sent.isInDoubt(FIRST, FIRST)).isTrue();
+        ExecutorService thread = Executors.newSingleThreadExecutor();
+        var _ = thread.submit(() -> {
+            resender.work();
+            return null;
+        });
+        resender.awaitAll(Duration.ofMinutes(1));
+        thread.shutdownNow();
+
+        assertThat(sent.isInDoubt(FIRST, FIRST)).isFalse();
+        assertThat(sent.accepted(batch).vehicles())
+                .containsExactly(Arrays.copyOf(batch.vehicles(), part.sharedRiders()));
+    }
+
+    @Test
+    void partsThatSawAFaultDifferentlyCheckTheSameResultsOfItsTicksAndOfTheRest() {
+        List<Tally> tallies = Stream.generate(Tally::new).limit(2).toList();
+        List<Result> first = chosen(0, new Disturbance(150, tallies));
+        List<Result> second = chosen(1, new Disturbance(151, tallies));
+
+        assertThat(first.subList(0, 32)).isEqualTo(second.subList(0, 32));
+        assertThat(first.subList(32, 64))
+                .filteredOn(result -> result.tick() > 150)
+                .hasSize(24)
+                .isSubsetOf(second);
+    }
+
+    private static List<Result> chosen(int index, Disturbance seen) {
+        QueryPlan plan = new QueryPlan(workload(index), workload(index).newTraffic(GRAPH), FIRST);
+        Samples samples = new Samples(plan, 64, 1);
+        for (long tick = FIRST; tick < FIRST + 100; tick++) {
+            for (Query query : plan.queries()) {
+                samples.received(new FeedEvent(tick, 0, List.of(Result.noPath(query.id(), tick))));
+            }
+        }
+        return samples.choose(_ -> true, List.of(seen));
     }
 
     @Test
