@@ -8,11 +8,21 @@ Status: limit.
 
 **Cause.** Nothing that survives knows of that ride. The late copy has the same bytes as the request with which an owner adds a running ride that the backup lacks.
 
-**Considered, and not built.**
+**Built, and taken out.** Two rules for a restored cluster's first hour: refuse additions with no version, and refuse the start of an unknown id whose `as_of` is before the restore.
+Each ran on a real server that was restored as the manual says. These are the statuses of its `PUT`s.
 
-| Option | Against it |
-| --- | --- |
-| Refuse additions with no version for an hour after a restore | A program that uses each id once would watch no new rider for that hour, to spare a few ended rides their results |
-| Refuse a start whose `as_of` is before the restore, unless it names the new cluster | Sending a queue again is how the missing rides come back, and every program that does so would have to learn the name. That replay has the ends too, so it already mends this. |
+| The request | Should get | Neither rule | No version | Before the restore |
+| --- | --- | --- | --- | --- |
+| The delayed start of an ended ride | a refusal | **200** | 428 | **200** |
+| The same with `as_of` | a refusal | **200** | **200** | 412 |
+| A running ride that the backup lacks | 200 | 200 | **428** | 200 |
+| The same with `as_of` | 200 | 200 | 200 | **412** |
+| A ride that began in the outage, with `as_of` | 200 | 200 | 200 | **412** |
+| A new ride | 200 | 200 | **428** | 200 |
+
+The second rule made the test below pass. It broke `resettingOffsetsAfterARestoreBringsBackWhatTheBackupLacks`, and all four runs of seeds in `ChangeOrdersTest`.
+It was to spare requests that name the new cluster. That part was not built, since no program that follows the manual names it: sparing changes with a queue's offset stood in for it.
+
+No rule can do better. Whether or not the lost cluster ended the ride, the backup and the request are the same, so the first row and the third get one answer. Refusing leaves a rider unwatched, which is worse than results that nobody needs. Sending a queue again brings the ends too.
 
 **Test.** `OrderedChangesTest.aRestoredClusterRunsNoDelayedStartOfARideThatEndedAfterItsBackup`, which is expected to fail.
