@@ -4,6 +4,9 @@ Founding, adding and retiring servers, alerts and load balancers. [The list of a
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [bench-parts-disagree-on-shared-riders](bench-parts-disagree-on-shared-riders.md) | `bench --part` reports wrong results of a healthy cluster | fixed |
+| [bench-parts-sample-no-fault](bench-parts-sample-no-fault.md) | `bench --part` aims no sample at a fault | fixed |
+| [benchmarks-leave-results-unexplained](benchmarks-leave-results-unexplained.md) | Two benchmarks do not say why results are missing | fixed |
 | [added-pod-had-no-zone](added-pod-had-no-zone.md) | The chart let an added server run in any zone | fixed |
 | [budget-forgot-a-server](budget-forgot-a-server.md) | The disruption budget forgot a server that had no pod | fixed |
 | [helm-upgrades-dropped-servers](helm-upgrades-dropped-servers.md) | The documented Helm upgrades deleted added servers, and revived retired ones | fixed |

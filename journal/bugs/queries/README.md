@@ -5,6 +5,7 @@ Adding, replacing and ending queries and feeds. [The list of areas](../README.md
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [late-copy-turns-away-the-next-change](late-copy-turns-away-the-next-change.md) | A late copy of a `PUT` without `unchanged_since` makes the next change fail with 412 | limit |
+| [queued-change-undid-a-put](queued-change-undid-a-put.md) | A queue's older start and end undid a confirmed `PUT` that had no time | fixed |
 | [restore-dated-additions-back](restore-dated-additions-back.md) | After a restore, an older change could undo a query that had been added with no time | fixed |
 | [backlog-of-one-ride-stalled-all](backlog-of-one-ride-stalled-all.md) | A backlog of changes to one ride stalled every rider's results | fixed |
 | [end-in-another-epoch-was-superseded](end-in-another-epoch-was-superseded.md) | An end whose time had another epoch was called superseded | fixed |
