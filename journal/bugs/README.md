@@ -22,7 +22,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [inputs](inputs/README.md) | Positions, road maps, CSV files and `replay` | 0 | 0 | 0 | 36 | 0 |
 | [kafka](kafka/README.md) | The three Kafka connectors | 0 | 0 | 1 | 56 | 12 |
 | [live-map](live-map/README.md) | The rider's, the incident's and the cluster's view | 0 | 0 | 0 | 22 | 0 |
-| [memory](memory/README.md) | Exhausted heaps, admission and floods | 0 | 1 | 0 | 21 | 0 |
+| [memory](memory/README.md) | Exhausted heaps, admission and floods | 0 | 2 | 0 | 21 | 0 |
 | [operations](operations/README.md) | Founding, adding and retiring servers, alerts and load balancers | 0 | 0 | 0 | 41 | 0 |
 | [queries](queries/README.md) | Adding, replacing and ending queries and feeds | 0 | 0 | 1 | 26 | 0 |
 | [replication](replication/README.md) | Raft, elections, disks and shards' leases | 3 | 1 | 3 | 54 | 0 |

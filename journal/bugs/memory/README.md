@@ -4,6 +4,7 @@ Exhausted heaps, admission and floods. [The list of areas](../README.md) explain
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [slow-reader-holds-the-room](slow-reader-holds-the-room.md) | One slow reader of a large feed makes other feeds late | partly fixed |
 | [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | partly fixed |
 | [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | fixed |
 | [admitted-trails-never-answered](admitted-trails-never-answered.md) | With a long window, admitted trail queries were never answered | fixed |

@@ -3,6 +3,7 @@ package io.tailwatch.gateway.streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,6 +18,9 @@ final class EncodingRoom {
     private static final int SPARE_DIVISOR = 4;
 
     private static final int SMALL_DIVISOR = 16;
+
+    /** A large claim may wait for a slow reader. One that is this much smaller, and fits, need not. */
+    private static final int PASSING_DIVISOR = 4;
 
     private record Claim(long bytes, Consumer<Grant> start) {}
 
@@ -79,13 +83,19 @@ final class EncodingRoom {
     private synchronized List<Runnable> takeTurns() {
         List<Runnable> starts = new ArrayList<>(0);
         for (Deque<Claim> claims : List.of(smallClaims, largeClaims)) {
-            while (!claims.isEmpty()) {
+            long mostToPass = Long.MAX_VALUE;
+            // No claim of its own size passes one that waits, or that might wait for ever.
+            for (Iterator<Claim> each = claims.iterator(); each.hasNext(); ) {
+                Claim claim = each.next();
                 Grant grant = new Grant();
-                if (!resize(grant, claims.element().bytes)) {
+                if (claim.bytes <= mostToPass && resize(grant, claim.bytes)) {
+                    each.remove();
+                    starts.add(() -> claim.start.accept(grant));
+                } else if (claim.bytes <= smallBytes()) {
                     break;
+                } else {
+                    mostToPass = Math.min(mostToPass, claim.bytes / PASSING_DIVISOR);
                 }
-                Claim claim = claims.remove();
-                starts.add(() -> claim.start.accept(grant));
             }
         }
         return starts;

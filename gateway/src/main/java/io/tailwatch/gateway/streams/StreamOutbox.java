@@ -153,7 +153,7 @@ final class StreamOutbox {
 
     /**
      * When memory is short, a write keeps it for half a tick without progress, and ten times as long in all.
-     * Each tick brings another large event, so beyond two of those they keep it for only two ticks.
+     * Each tick brings another large event, so beyond two of those, or while another waits for room, they keep it for only two ticks.
      */
     void closeStalled(long nowMillis) {
         boolean pressed = bytes > MAX_BYTES || room.isAwaited();
@@ -161,7 +161,8 @@ final class StreamOutbox {
         List<Subscriber> stalled = new ArrayList<>();
         for (Write write : writes.values()) {
             long idle = write.hasBegun ? nowMillis - write.progressMillis : 0;
-            boolean piledUp = write.events.size > LARGE_BYTES && largeBytes > 5L * write.events.size / 2;
+            boolean piledUp =
+                    write.events.size > LARGE_BYTES && (room.isAwaited() || largeBytes > 5L * write.events.size / 2);
             if (idle > STALL_MILLIS
                     || (pressed
                             && (idle > patience || nowMillis - write.startMillis > (piledUp ? 4 : 10) * patience))) {

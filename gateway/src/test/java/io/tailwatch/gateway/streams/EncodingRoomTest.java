@@ -9,11 +9,13 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.region.results.ResultSpace;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every match has a name of 752 bytes, and the cache of names begins empty. */
 class EncodingRoomTest {
@@ -82,6 +84,36 @@ class EncodingRoomTest {
 
         assertThat(feeds).anyMatch(feed -> feed.writes == 0);
         assertThat(rider.statuses()).isEqualTo("e");
+    }
+
+    @Test
+    void aMuchSmallerFeedPassesOneThatWaitsForASlowReader() {
+        List<String> started = new ArrayList<>();
+        EncodingRoom room = roomWithASlowReader();
+        room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("large"));
+        room.await(room.mostBytes() * 3 / 10, false, _ -> started.add("nearly as large"));
+        room.await(room.mostBytes() / 10, false, _ -> started.add("too near that"));
+        room.await(room.mostBytes() * 7 / 100, false, _ -> started.add("small"));
+        room.review();
+
+        assertThat(started).containsExactly("small");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/memory/slow-reader-holds-the-room.md", withExceptions = AssertionError.class)
+    void andSoDoesTheSameFeedsQuickReader() {
+        List<String> started = new ArrayList<>();
+        EncodingRoom room = roomWithASlowReader();
+        room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("large"));
+        room.review();
+
+        assertThat(started).containsExactly("large");
+    }
+
+    private static EncodingRoom roomWithASlowReader() {
+        var room = new EncodingRoom(HEAP_BYTES);
+        room.count(room.mostBytes() * 3 / 10, 1);
+        return room;
     }
 
     @Test
