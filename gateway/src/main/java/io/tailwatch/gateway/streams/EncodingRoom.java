@@ -88,13 +88,16 @@ final class EncodingRoom {
             for (Iterator<Claim> each = claims.iterator(); each.hasNext(); ) {
                 Claim claim = each.next();
                 Grant grant = new Grant();
-                if (claim.bytes <= mostToPass && resize(grant, claim.bytes)) {
+                if (claim.bytes > mostToPass) {
+                    continue;
+                }
+                if (resize(grant, claim.bytes)) {
                     each.remove();
                     starts.add(() -> claim.start.accept(grant));
                 } else if (claim.bytes <= smallBytes()) {
                     break;
                 } else {
-                    mostToPass = Math.min(mostToPass, claim.bytes / PASSING_DIVISOR);
+                    mostToPass = claim.bytes / PASSING_DIVISOR;
                 }
             }
         }

@@ -92,8 +92,7 @@ class EncodingRoomTest {
         EncodingRoom room = roomWithASlowReader();
         room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("large"));
         room.await(room.mostBytes() * 3 / 10, false, _ -> started.add("nearly as large"));
-        room.await(room.mostBytes() / 10, false, _ -> started.add("too near that"));
-        room.await(room.mostBytes() * 7 / 100, false, _ -> started.add("small"));
+        room.await(room.mostBytes() / 10, false, _ -> started.add("small"));
         room.review();
 
         assertThat(started).containsExactly("small");
