@@ -7,6 +7,7 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.fix.BatchTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,7 +113,9 @@ final class Shipments {
 
     /** @param holdMillis how far after their own times the positions' ticks are */
     Shipments(TailwatchClient client, OutcomeTally tally, @Nullable Duration maxAge, long holdMillis) {
-        this.holdMillis = holdMillis;
+        // A device's clock may be as far ahead as over HTTP.
+        this.holdMillis = holdMillis
+                + (maxAge == null ? 0 : new BatchTime(0, Schedule.WALL, maxAge.toMillis()).mostAheadMillis());
         this.maxAge = maxAge;
         this.client = client;
         this.tally = tally;

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,25 @@ class ShipmentsTest {
                 shipments.setAsideBefore(10);
                 assertThat(shipments.size()).isEqualTo(2);
                 assertThat(shipments.unsettled()).hasSize(4);
+            }
+        }
+    }
+
+    /** One that has been sent can be set aside. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "5, false", "60, true"})
+    void aFixFromAClockThatIsALittleAheadWaitsForItsTick(long secondsAhead, boolean isSent) throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Settings settings = settingsFor(silent.getLocalPort());
+            try (TailwatchClient client = settings.newClient();
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+                Shipments shipments = new Shipments(client, tally, Duration.ofSeconds(6), 4000);
+                long made = 100 + secondsAhead;
+                shipments.add(made + 4, new Position(Records.of("{}"), null, 7, 1000 * made, null, 3, 0), Origin.NEW);
+                shipments.send(Schedule.WALL, 100_000);
+                shipments.setAsideBefore(1000);
+
+                assertThat(shipments.size()).isEqualTo(isSent ? 0 : 1);
             }
         }
     }
