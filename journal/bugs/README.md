@@ -20,7 +20,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [dual-writing](dual-writing/README.md) | The deleted way to move, in which clients wrote to two clusters | 0 | 0 | 0 | 0 | 38 |
 | [failover](failover/README.md) | Network cuts, slow servers and rolling restarts | 2 | 0 | 0 | 14 | 0 |
 | [inputs](inputs/README.md) | Positions, road maps, CSV files and `replay` | 0 | 0 | 0 | 36 | 0 |
-| [kafka](kafka/README.md) | The three Kafka connectors | 0 | 0 | 1 | 57 | 12 |
+| [kafka](kafka/README.md) | The three Kafka connectors | 0 | 1 | 1 | 56 | 12 |
 | [live-map](live-map/README.md) | The rider's, the incident's and the cluster's view | 0 | 0 | 0 | 22 | 0 |
 | [memory](memory/README.md) | Exhausted heaps, admission and floods | 0 | 2 | 0 | 21 | 0 |
 | [operations](operations/README.md) | Founding, adding and retiring servers, alerts and load balancers | 0 | 0 | 0 | 41 | 0 |

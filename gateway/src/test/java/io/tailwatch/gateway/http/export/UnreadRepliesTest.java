@@ -72,7 +72,12 @@ class UnreadRepliesTest {
     void theOldestUnreadRepliesGiveWay() throws IOException {
         byte[] invalid = batchOn(fullOf(UNKNOWN_EDGE));
         while (deaf.size() < 40) {
-            // Each is a sender of its own, or they would be refused as one flood.
+            // Each is a sender of its own that has saved something, or they would be refused as one flood.
+            String[] headers = (BINARY + ": User-Agent: " + deaf.size()).split(": ");
+            assertThat(api.sendAsync("POST", "/v1/positions", batchOn(fullOf(17)), headers)
+                            .join()
+                            .status())
+                    .isEqualTo(200);
             deaf.add(api.sendRaw("POST /v1/positions", invalid, 1, BINARY, "User-Agent: " + deaf.size()));
             assertThat(deaf.getLast().getInputStream().read()).isEqualTo('H');
         }
