@@ -25,7 +25,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [memory](memory/README.md) | Exhausted heaps, admission and floods | 0 | 2 | 0 | 21 | 0 |
 | [operations](operations/README.md) | Founding, adding and retiring servers, alerts and load balancers | 0 | 0 | 0 | 41 | 0 |
 | [queries](queries/README.md) | Adding, replacing and ending queries and feeds | 0 | 0 | 1 | 26 | 0 |
-| [replication](replication/README.md) | Raft, elections, disks and shards' leases | 3 | 1 | 3 | 54 | 0 |
+| [replication](replication/README.md) | Raft, elections, disks and shards' leases | 3 | 2 | 3 | 53 | 0 |
 | [restores](restores/README.md) | Backups, snapshots and restored clusters | 0 | 0 | 1 | 19 | 29 |
 | [results](results/README.md) | Matching, streams and resumes | 1 | 2 | 0 | 26 | 0 |
 | [security](security/README.md) | Tokens, certificates, the audit log and retention | 0 | 1 | 2 | 33 | 0 |

@@ -8,10 +8,10 @@ Raft, elections, disks and shards' leases. [The list of areas](../README.md) exp
 | [pause-then-death-stops-a-majority](pause-then-death-stops-a-majority.md) | A long pause and then a death stop two healthy servers of three | open |
 | [sick-disk-then-death-stops-a-majority](sick-disk-then-death-stops-a-majority.md) | A sick disk and then a death stop two healthy servers of three | open |
 | [renewal-strands-saved-positions](renewal-strands-saved-positions.md) | A new generation left the old one's positions out of reach | partly fixed |
+| [replay-saved-a-refused-fix](replay-saved-a-refused-fix.md) | A lost generation's tick was given as whole with a fix that its shard had refused | partly fixed |
 | [disks-that-go-back-together](disks-that-go-back-together.md) | Disks that go back together pass for a power cut | limit |
 | [leases-lengthen-outages](leases-lengthen-outages.md) | Leases make two outages dearer | limit |
 | [majority-waits-after-a-power-cut](majority-waits-after-a-power-cut.md) | A healthy majority does not resume after a power cut | limit |
-| [replay-saved-a-refused-fix](replay-saved-a-refused-fix.md) | A lost generation's tick was given as whole with a fix that its shard had refused | fixed |
 | [change-of-replicas-crowded-a-zone](change-of-replicas-crowded-a-zone.md) | A change of replicas gave one zone a shard's majority | fixed |
 | [dead-server-could-not-retire](dead-server-could-not-retire.md) | One of two dead servers could not be retired, and nothing said why | fixed |
 | [five-replicas-without-room](five-replicas-without-room.md) | Five replicas were accepted where they had no safe place | fixed |

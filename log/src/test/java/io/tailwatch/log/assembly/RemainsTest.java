@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's replicas on real disks, after a power cut that its leader does not survive. */
 @Timeout(120)
@@ -116,26 +117,48 @@ class RemainsTest {
             saveFix(saving, 20, cab, 11, 4000, null, PositionLog.OLDER_THAN_EARLIER);
             saveFix(saving, 20, cab, 12, 6000, null, Outcome.ACCEPTED.code());
             cluster.closeTicks(20, 20);
-            int leader = cluster.leader(0);
-            List.of((leader + 1) % 3, (leader + 2) % 3, leader).forEach(cluster::stop);
 
-            List.of(leader, (leader + 1) % 3).forEach(cluster::start);
-            ShardLine renewed = ShardLine.FIRST.suspending(0, LAST).renewing(0, List.of(), LAST);
-            cluster.server(leader)
-                    .clock()
-                    .grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
-            ShardedLog log = cluster.log(leader);
-            // A server that is slow to answer is left out, and its reader asks again.
-            List<PositionLog.TickPositions> read = new ArrayList<>();
-            LocalNetworks.await(
-                    "the tick",
-                    () -> log.readPart(0, 20)
-                            .handle((part, _) -> part != null && part.points().length > 0 && read.add(part))
-                            .join());
-
-            assertThat(byVehicle(read.getFirst())).isEqualTo(Map.of(cab, 12L));
-            assertThat(read.getFirst().names().name(0)).isEqualTo("cab");
+            PositionLog.TickPositions read = afterLosingTheShard(cluster, 20);
+            assertThat(byVehicle(read)).isEqualTo(Map.of(cab, 12L));
+            assertThat(read.names().name(0)).isEqualTo("cab");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replication/replay-saved-a-refused-fix.md",
+            withExceptions = AssertionError.class)
+    void andWithANameThatARepeatBroughtAfterTheClose(@TempDir Path folder) {
+        try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {
+            long cab = Names.number("cab");
+            saveFix(cluster.log(0), 1, cab, 10, 5000, null, Outcome.ACCEPTED.code());
+            cluster.closeTicks(1, 1);
+            LocalNetworks.await("its seal", () -> cluster.log(cluster.leader(0)).sealedThrough(0) >= 1);
+            saveFix(cluster.log(0), 1, cab, 10, 5000, "cab", Outcome.ACCEPTED.code());
+
+            assertThat(afterLosingTheShard(cluster, 1).names().name(0)).isEqualTo("cab");
+        }
+    }
+
+    private static PositionLog.TickPositions afterLosingTheShard(LogCluster cluster, long tick) {
+        int leader = cluster.leader(0);
+        List.of((leader + 1) % 3, (leader + 2) % 3, leader).forEach(cluster::stop);
+
+        List.of(leader, (leader + 1) % 3).forEach(cluster::start);
+        ShardLine renewed = ShardLine.FIRST.suspending(0, LAST).renewing(0, List.of(), LAST);
+        cluster.server(leader)
+                .clock()
+                .grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
+        ShardedLog log = cluster.log(leader);
+        // A server that is slow to answer is left out, and its reader asks again.
+        List<PositionLog.TickPositions> read = new ArrayList<>();
+        LocalNetworks.await(
+                "the tick",
+                () -> log.readPart(0, tick)
+                        .handle((part, _) -> part != null && part.points().length > 0 && read.add(part))
+                        .join());
+
+        return read.getFirst();
     }
 
     private static void saveFix(
