@@ -10,20 +10,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.store.Stamp;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class FixOrderTest {
-    private static final long VEHICLE = 7;
+    static final long VEHICLE = 7;
     private static final byte ACCEPTED = Outcome.ACCEPTED.code();
     private static final byte CONFLICT = Outcome.CONFLICT.code();
     private static final byte LATE = Outcome.LATE.code();
@@ -90,6 +94,73 @@ class FixOrderTest {
         assertThat(save(later, now - 999, 2, TOO_OLD)).isEqualTo(LATE);
         assertThat(cluster.replica(0, Generations.FIRST.newestGroup(0)).table().positions(VEHICLE, 0))
                 .containsOnlyKeys(tick, tick + 1);
+    }
+
+    @Test
+    void aFixOfAnotherTimeIsNoRepeatThoughItsVehicleStandsStill() {
+        assertThat(save(tick + 1, now - 3000, 1, FOR_ANY_TICK)).isEqualTo(ACCEPTED);
+        assertThat(save(tick + 1, now - 1000, 1, FOR_ANY_TICK)).isEqualTo(CONFLICT);
+        cluster.advance(5000);
+
+        assertThat(save(tick + 1, now - 1000, 1, FOR_ITS_TICK)).isEqualTo(CONFLICT);
+        assertThat(save(tick + 1, now - 3000, 1, FOR_ITS_TICK)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a tick keeps no time for a position that came without one",
+            withExceptions = AssertionError.class)
+    void aFixThatRepeatsAPositionWithNoTimeKeepsOlderOnesOut() {
+        cluster.await(cluster.log(0).save(tick + 1, new long[] {VEHICLE}, new long[] {1}));
+        byte newer = save(tick + 1, now - 1000, 1, FOR_ITS_TICK);
+        byte older = save(tick + 2, now - 2000, 2, FOR_ITS_TICK);
+
+        assertThat(new byte[] {newer, older}).isNotEqualTo(new byte[] {ACCEPTED, ACCEPTED});
+    }
+
+    /** Saves a fix in the first generation's last tick, and gives the second one's first tick. */
+    private long renewAfterAFix() {
+        cluster.renew(ShardLine.FIRST.suspending(0, tick + 1 - Lease.TICKS).renewing(0, List.of(), tick + 1));
+        save(tick + 1, now - 1000, 1, FOR_ANY_TICK);
+        return tick + 2;
+    }
+
+    @Test
+    void aRepeatThatNamesItsTickIsAcceptedAfterARenewal() {
+        long renewed = renewAfterAFix();
+
+        assertThat(cluster.replica(0, Generations.FIRST.newestGroup(0)).table().positions(VEHICLE, 0))
+                .containsOnlyKeys(renewed - 1);
+        assertThat(save(renewed - 1, now - 1000, 1, FOR_ITS_TICK)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the running tick's generation is searched", withExceptions = AssertionError.class)
+    void aRepeatWithNoTickIsNotLateAfterARenewal() {
+        assertThat(save(renewAfterAFix(), now - 1000, 1, TOO_OLD)).isNotEqualTo(LATE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "times do not cross a renewal", withExceptions = AssertionError.class)
+    void anOlderFixIsLateAfterARenewal() {
+        assertThat(save(renewAfterAFix(), now - 2000, 2, FOR_ITS_TICK)).isEqualTo(OLDER_THAN_EARLIER);
+    }
+
+    @Test
+    void aFixOfAnyAgeIsSoughtBesideNewOnes() {
+        save(tick, 1, 1, FOR_ANY_TICK);
+        long[] stamps = {Stamp.of(1, TOO_OLD), Stamp.of(2, TOO_OLD), Stamp.of(1_800_000_000_000L, FOR_ANY_TICK)};
+
+        byte[] codes = cluster.await(cluster.log(0)
+                .save(
+                        PositionLog.TRUSTED,
+                        tick + 1,
+                        new long[] {VEHICLE, 8, 9},
+                        new long[] {1, 1, 1},
+                        VehicleNames.NONE,
+                        stamps));
+
+        assertThat(codes).containsExactly(ACCEPTED, LATE, ACCEPTED);
     }
 
     @Test

@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards 0 and 1 give way to 2, 3 and 4. Every vehicle has a name, and its point is its tick. Server 2 is the gateway. */
 class ReshardedLogTest {
@@ -155,6 +156,34 @@ class ReshardedLogTest {
                 .containsExactly(ACCEPTED);
         assertThat(cluster.await(FixOrderTest.send(gateway, CUT_AT + 1, made, 1, Stamp.Kind.FOR_ANY_TICK)))
                 .containsExactly(ACCEPTED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "refusals are not copied, so the repeat is a conflict",
+            withExceptions = AssertionError.class)
+    void aFixThatWasLateStaysSoAtTheNewShards() {
+        driveThrough(CUT_AT - 3);
+        long made = cluster.time.wall().millis();
+        cluster.await(FixOrderTest.send(gateway, CUT_AT - 2, made, 1, Stamp.Kind.FOR_ITS_TICK));
+        byte[] first = cluster.await(FixOrderTest.send(gateway, CUT_AT - 1, made - 1, 2, Stamp.Kind.FOR_ITS_TICK));
+        cluster.await(FixOrderTest.send(gateway, CUT_AT - 1, made + 1, 3, Stamp.Kind.FOR_ITS_TICK));
+        driveThrough(CUT_AT + 1);
+
+        byte[] again = new byte[1];
+        int shard = NEW.shardOf(FixOrderTest.VEHICLE);
+        long[] stamps = {Stamp.of(made - 1, Stamp.Kind.FOR_ITS_TICK)};
+        cluster.replica(shard % 3, CUT.newestGroup(shard))
+                .table()
+                .store(
+                        CUT_AT - 1,
+                        new long[] {FixOrderTest.VEHICLE},
+                        new long[] {2},
+                        1,
+                        VehicleNames.NONE,
+                        stamps,
+                        again);
+        assertThat(again).isEqualTo(first);
     }
 
     @Test

@@ -162,7 +162,9 @@ class ReplicaTimesTest {
             if (outcome == OLDER_THAN_EARLIER || outcome == NEWER_THAN_LATER) {
                 assertThat(first != null || older || newer).isTrue();
             } else if (stored != null) {
-                assertThat(outcome).isEqualTo(stored.point == fix.point ? REPEATED : Outcome.CONFLICT.code());
+                boolean sameTime = stored.millis == fix.millis || stored.millis == 0 || fix.millis == 0;
+                assertThat(outcome)
+                        .isEqualTo(stored.point == fix.point && sameTime ? REPEATED : Outcome.CONFLICT.code());
             } else if (tick <= sealed) {
                 assertThat(outcome).isEqualTo(Outcome.LATE.code());
             } else {

@@ -186,6 +186,14 @@ public record OwnTime(Form form, double value) {
      */
     public double shareOfTick(BatchTime batch) {
         double start = batch.start();
+        // In a smaller unit it would pass for a time near the start of a clock that counts from 0.
+        if (!batch.isStrict()
+                && form == Form.NUMBER
+                && isUnixDate()
+                && start < FIRST_DATE_SECONDS
+                && (double) batch.tick() < FIRST_DATE_SECONDS) {
+            return Double.NaN;
+        }
         double seconds = secondsIn(
                 start - batch.maxAge() - SLACK_SECONDS,
                 start + batch.length() + (double) batch.mostAheadMillis() / 1e3);

@@ -44,6 +44,11 @@ public final class Stamp {
         return KINDS[(int) stamp & (KINDS.length - 1)];
     }
 
+    /** Whether its fix is compared with those that are saved. */
+    static boolean isJudged(long stamp) {
+        return stamp != NONE && kind(stamp) != Kind.COPY;
+    }
+
     public static boolean namesNoTick(long stamp) {
         return kind(stamp) == Kind.FOR_ANY_TICK || kind(stamp) == Kind.TOO_OLD;
     }

@@ -65,6 +65,12 @@ final class TickTimes {
         return millis >= oldest && millis <= newest && timeOf(slot) == millis;
     }
 
+    /** A tick keeps one time for a slot, so a fix of another time cannot be accepted, even at the same place. */
+    boolean hasAnotherFix(int slot, long stamp) {
+        long millis = Stamp.isJudged(stamp) ? timeOf(slot) : NO_TIME;
+        return millis != NO_TIME && millis != decode(encode(0, Stamp.millis(stamp)));
+    }
+
     void save(int slot, long millis) {
         saved.put(slot, encode(0, millis));
         oldest = Math.min(oldest, millis);
@@ -86,7 +92,7 @@ final class TickTimes {
 
     /** What a fix like this has been refused with, or {@link #PASSES}. */
     byte refusalOf(int slot, long stamp) {
-        if (stamp == Stamp.NONE || Stamp.kind(stamp) == Stamp.Kind.COPY) {
+        if (!Stamp.isJudged(stamp)) {
             return PASSES;
         }
         if (Stamp.kind(stamp) == Stamp.Kind.TOO_OLD) {

@@ -27,14 +27,15 @@ final class TimeTable {
     /** The newest sealed fix's tick and time. */
     private static final int BYTES_A_SLOT = 2 * Long.BYTES;
 
-    /** With the default close delay a vehicle has a fix in up to three and a half open ticks, whose maps are half full. */
+    /** With the default close delay a vehicle has a fix in up to three and a half open ticks, whose maps are half full. Every vehicle is charged for a longer delay. */
     private static final int OPEN_BYTES_A_VEHICLE = 84;
 
-    private static final int BYTES_AN_OPEN_TICK = 512;
+    static final int BYTES_AN_OPEN_TICK = 512;
 
-    /** Stores a batch's positions from one index up to another, and gives them their outcomes. */
-    interface Run {
-        void store(int from, int to);
+    /** Stores the position at an index of a batch, and gives it its outcome. */
+    interface Storer {
+        /** @param isAnotherFix its tick has a fix of another time, so it is no repeat, whatever its place */
+        void store(int index, boolean isAnotherFix);
     }
 
     private record Neighbour(long tick, TickTimes times) {}
@@ -70,7 +71,14 @@ final class TimeTable {
     }
 
     /** Stores a batch in an open tick, in order, but for the fixes that would move their vehicles back. */
-    void store(long tick, long retainedFrom, OpenTick positions, int[] slots, long[] stamps, Run run, byte[] outcomes) {
+    void store(
+            long tick,
+            long retainedFrom,
+            OpenTick positions,
+            int[] slots,
+            long[] stamps,
+            Storer storer,
+            byte[] outcomes) {
         // The manual clock may have any number of open ticks.
         List<Neighbour> neighbours = byTick
                 .subMap(
@@ -84,35 +92,26 @@ final class TimeTable {
                 .map(each -> new Neighbour(each.getKey(), each.getValue()))
                 .toList();
         TickTimes own = at(tick);
-        int from = 0;
         for (int i = 0; i < stamps.length; i++) {
-            if (stamps[i] == Stamp.NONE || Stamp.kind(stamps[i]) == Stamp.Kind.COPY) {
-                continue;
-            }
+            long millis = Stamp.millis(stamps[i]);
             byte refusal = own.refusalOf(slots[i], stamps[i]);
-            Breach breach = refusal == PASSES
-                    ? breachOf(tick, slots[i], Stamp.millis(stamps[i]), retainedFrom, neighbours)
-                    : NO_BREACH;
-            if (refusal == PASSES && breach.refusal == PASSES) {
-                continue;
-            }
-            run.store(from, i);
-            from = i;
             // If the tick has a position, this one is a repeat of that or a conflict.
-            if (refusal == PASSES && !positions.has(slots[i])) {
+            if (refusal == PASSES && Stamp.isJudged(stamps[i]) && !positions.has(slots[i])) {
+                Breach breach = breachOf(tick, slots[i], millis, retainedFrom, neighbours);
                 refusal = breach.refusal;
-                long reach = TickSpans.isStray(sealed, tick) ? TickTimes.ENDLESS : tick - breach.cause;
-                own = refuse(tick, slots[i], refusal, Stamp.millis(stamps[i]), Math.clamp(reach, 0, TickTimes.ENDLESS));
+                if (refusal != PASSES) {
+                    long reach = TickSpans.isStray(sealed, tick) ? TickTimes.ENDLESS : tick - breach.cause;
+                    own = refuse(tick, slots[i], refusal, millis, Math.clamp(reach, 0, TickTimes.ENDLESS));
+                }
             }
             if (refusal != PASSES) {
-                outcomes[from++] = refusal;
+                outcomes[i] = refusal;
+                continue;
             }
-        }
-        run.store(from, stamps.length);
-        for (int i = 0; i < stamps.length; i++) {
+            storer.store(i, positions.has(slots[i]) && own.hasAnotherFix(slots[i], stamps[i]));
             if (stamps[i] != Stamp.NONE && outcomes[i] == Outcome.ACCEPTED.code()) {
-                own = own == TickTimes.NONE ? opened(tick, Stamp.millis(stamps[i])) : own;
-                own.save(slots[i], Stamp.millis(stamps[i]));
+                own = own == TickTimes.NONE ? opened(tick, millis) : own;
+                own.save(slots[i], millis);
                 openBytes += SlotValues.MOST_BYTES_A_VALUE;
             }
         }

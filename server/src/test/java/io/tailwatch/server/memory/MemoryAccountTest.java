@@ -14,10 +14,12 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.WindowCodec;
 import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Stamp;
 import io.tailwatch.region.QueryRoom;
 import io.tailwatch.roads.Point;
 import io.tailwatch.testkit.SimulatedTime;
@@ -27,6 +29,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.detector.SteppedNetwork;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -457,8 +460,18 @@ class MemoryAccountTest {
 
     /** Every position is sent twice, which makes an open tick as large as it gets. */
     @ParameterizedTest
-    @CsvSource({"384, 40, 100, 60000", "400, 12, 100, 60000", "500, 40, 1000, 180000", "384, 40, 1000, 500"})
-    void theOpenTicksOfAnAdmittedFleetFitTheReplicasRoom(long heapMegabytes, int shards, int tick, int closeDelay) {
+    @CsvSource({
+        "384, 40, 100, 60000, false",
+        "400, 12, 100, 60000, false",
+        "500, 40, 1000, 180000, false",
+        "384, 40, 1000, 500, false",
+        "384, 40, 100, 60000, true",
+        "400, 12, 500, 60000, true",
+        "500, 40, 1000, 180000, true",
+        "384, 40, 1000, 500, true"
+    })
+    void theOpenTicksOfAnAdmittedFleetFitTheReplicasRoom(
+            long heapMegabytes, int shards, int tick, int closeDelay, boolean timed) {
         var config = new ClusterConfig(
                 ClusterConfig.FORMAT,
                 "c",
@@ -474,7 +487,9 @@ class MemoryAccountTest {
         var table = new PositionTable(new Window(config.window()));
 
         for (int sent = 0; sent < 2 * (closeDelay / tick + 4); sent++) {
-            table.store(sent / 2, vehicles, new long[fleet], fleet, new byte[fleet]);
+            long[] stamps = new long[timed ? fleet : 0];
+            Arrays.fill(stamps, Stamp.of(1 + sent / 2, Stamp.Kind.FOR_ITS_TICK));
+            table.store(sent / 2, vehicles, new long[fleet], fleet, VehicleNames.NONE, stamps, new byte[fleet]);
         }
 
         assertThat(fleet).isPositive();

@@ -52,7 +52,7 @@ public final class BodyBenchmark {
         var snapper = CompletableFuture.completedFuture(new Snapper(graph));
         Function<byte[], CheckedPositions> json =
                 body -> PositionsJson.read(Body.of(body), graph, Schedule.WALL, _ -> {})
-                        .place(snapper, CompletableFuture::new, 0)
+                        .place(snapper, CompletableFuture::new)
                         .join();
         time("binary", this::binary, body -> CheckedPositions.ofBinary(Body.of(body), graph, _ -> {}));
         time("edges in JSON", () -> json(this::onEdge), json);

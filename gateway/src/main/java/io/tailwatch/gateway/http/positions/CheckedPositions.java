@@ -118,8 +118,8 @@ record CheckedPositions(
         return all;
     }
 
-    CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares, int earlierTicks) {
-        FixTimes own = FixTimes.arrange(batch, points, batchTime, shares, earlierTicks);
+    CheckedPositions withTimes(PositionBatch batch, BatchTime batchTime, double[] shares, boolean namesTick) {
+        FixTimes own = FixTimes.arrange(batch, points, batchTime, shares, namesTick);
         return new CheckedPositions(tick, vehicles, points, own.arranged(names), details, own);
     }
 

@@ -49,12 +49,12 @@ final class FixTimes {
      * Changes the points to those for the log. A fix without a time is compared with none, and keeps its place.
      *
      * @param shares each position's {@link OwnTime#shareOfTick}
-     * @param earlierTicks how many ticks before this one may have its fixes already: 0 if the batch names its tick
+     * @param namesTick if not, an earlier tick may have its fixes already. Only the log knows how old those are, since it outlasts any outage.
      */
     static FixTimes arrange(
-            PositionBatch batch, long[] points, BatchTime batchTime, double[] shares, int earlierTicks) {
+            PositionBatch batch, long[] points, BatchTime batchTime, double[] shares, boolean namesTick) {
         FixTimes times = new FixTimes(batchTime, shares);
-        Stamp.Kind kind = earlierTicks == 0 ? Stamp.Kind.FOR_ITS_TICK : Stamp.Kind.FOR_ANY_TICK;
+        Stamp.Kind kind = namesTick ? Stamp.Kind.FOR_ITS_TICK : Stamp.Kind.FOR_ANY_TICK;
         Long2IntMap firstByVehicle = new Long2IntOpenHashMap(points.length);
         firstByVehicle.defaultReturnValue(-1);
         Int2ObjectMap<IntList> rivalsByFirst = new Int2ObjectOpenHashMap<>(0);
@@ -64,7 +64,7 @@ final class FixTimes {
             }
             if (!batchTime.isTooOld(shares[i])) {
                 times.stamp(i, kind);
-            } else if (batchTime.isTooOld(shares[i] + earlierTicks) || !times.stamp(i, Stamp.Kind.TOO_OLD)) {
+            } else if (namesTick || !times.stamp(i, Stamp.Kind.TOO_OLD)) {
                 points[i] = Point.NONE;
                 times.tooOld.set(i);
                 continue;

@@ -19,7 +19,6 @@ import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
-import io.tailwatch.log.replica.Retention;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.RoadGraph;
@@ -142,12 +141,7 @@ public final class PositionRoutes {
             case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
             case JSON ->
                 PositionsJson.read(body, graph, parts.config().schedule(), onTick)
-                        .place(
-                                snapper,
-                                this::runningTick,
-                                Retention.ticksKept(
-                                        parts.config().schedule(),
-                                        parts.config().window()));
+                        .place(snapper, this::runningTick);
         };
     }
 

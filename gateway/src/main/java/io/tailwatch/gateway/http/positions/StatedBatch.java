@@ -157,10 +157,9 @@ final class StatedBatch {
      * Only a batch with coordinates waits for the snapper.
      *
      * @param runningTick for a batch that names none
-     * @param ticksKept how many earlier ticks may have the fixes of such a batch already
      */
     CompletableFuture<CheckedPositions> place(
-            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick, int ticksKept) {
+            CompletableFuture<Snapper> snapper, Supplier<CompletableFuture<Long>> runningTick) {
         Long stated = tick;
         if (stated == null && maxAgeMillis == BatchTime.STRICT) {
             throw new Refusal(400, "tick is missing; only a batch with " + MAX_AGE + " may leave it out");
@@ -173,7 +172,7 @@ final class StatedBatch {
                 ? CompletableFuture.completedFuture(points)
                 : snapper.thenApply(ready -> snap(ready, points));
         return placed.thenCompose(_ -> stated == null ? runningTick.get() : CompletableFuture.completedFuture(stated))
-                .thenApply(known -> checked(known, batch, points, stated == null ? ticksKept : 0));
+                .thenApply(known -> checked(known, batch, points, stated != null));
     }
 
     private long[] snap(Snapper snapper, long[] points) {
@@ -193,13 +192,13 @@ final class StatedBatch {
                 : "no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon();
     }
 
-    private CheckedPositions checked(long tick, PositionBatch read, long[] points, int earlierTicks) {
+    private CheckedPositions checked(long tick, PositionBatch read, long[] points, boolean namesTick) {
         BatchTime batchTime = new BatchTime(tick, schedule, maxAgeMillis);
         checkTicks(batchTime);
         double[] shares = sharesOfTick(batchTime);
         var batch = new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
         CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
-        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares, earlierTicks);
+        return shares.length == 0 ? all : all.withTimes(batch, batchTime, shares, namesTick);
     }
 
     private void checkTicks(BatchTime batchTime) {

@@ -126,7 +126,7 @@ class LatestPlacesTest {
                         Stamp.NONE,
                         Stamp.of(older, Stamp.Kind.FOR_ANY_TICK),
                         Stamp.of(1_799_999_990_000L, Stamp.Kind.TOO_OLD),
-                        Stamp.NONE);
+                        Stamp.of(1_799_990_000_000L, Stamp.Kind.TOO_OLD));
 
         post(api, "'max_age_ms':6000,'tick':" + TICK, times);
         assertThat(api.cluster.lastStamps)
@@ -173,6 +173,17 @@ class LatestPlacesTest {
 
             assertThat(reply.path("tick").asLong()).isEqualTo(100);
             assertThat(outcomes(reply)).isEqualTo("late conflict accepted");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 1800000000", "1807, 1800000000", "1807, 1800000000000"})
+    void aManualClockThatCountsFromZeroIgnoresDates(long tick, long time) {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            JsonNode reply = post(manual, "'max_age_ms':6000,'tick':" + tick, "'time':" + time)
+                    .json();
+
+            assertThat(outcomes(reply)).isEqualTo("accepted");
         }
     }
 
