@@ -27,7 +27,7 @@ A time is stored as it was stated. Clamped to its arrival, an overtaken fix from
 | Every time on the heap | 4 bytes for each of 240 ticks is more than twice what a vehicle is charged |
 | **Open ticks in maps, sealed ones as columns in the scratch, and each vehicle's newest sealed time on the heap** | Sealing a tick walks its times |
 
-No verdict reads a column, so none waits for the disk. A timed vehicle is charged 100 bytes, a quarter of a vehicle's room. The log takes under 2 bytes more a fix, and the scratch 4.
+No verdict reads a column, so none waits for the disk. A timed vehicle is charged 100 bytes, a quarter of a vehicle's room, and [every vehicle](bugs/memory/timed-fixes-stopped-a-shard.md) 32 more for each tick of close delay beyond the first. The log takes under 2 bytes more a fix, and the scratch 4.
 Batches without times travel and are logged apart from those with, in the same bytes as before.
 
 ## A replay must refuse the same fixes
@@ -48,6 +48,7 @@ The first guess was that a refusal needs no memory, since its cause stays. But a
 So each tick keeps, for a vehicle, the newest time that it refused as too old and the oldest that it refused as too new. Those stop changing when the tick is filled. The checkpoint's refusals are the same bounds.
 
 A fix with no tick that is refused is then sought in all ticks, by its leader and off the loop, since that changes nothing and reads columns. The same time with another place is a `conflict`. Calling it `late` would let a sender guess the place without spending its ration.
+A tick keeps one time for a vehicle, so [the same place at another time](bugs/inputs/accepted-fix-lost-its-time.md) is a `conflict` too.
 A repeat that names a tick is judged for that tick alone, so that `accepted` still says where it is.
 
 ## Reshardings and standbys
@@ -58,7 +59,8 @@ A new shard takes positions for its first tick before the last old ones are copi
 
 ## What is left
 
-- Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none.
+- Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none. A fix that repeats its place in its tick is accepted, and its time is not kept.
+- A repeat with no tick is sought only in the running tick's group. So it is [`late` though saved](bugs/inputs/saved-fix-is-late-after-a-renewal.md), if that was before a renewal, or before the ticks that a resharding or a standby copied.
 - Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 150 of about 11,500 repeats. Neither is saved.
-- A position without a time, or without `max_age_ms`, is compared with none.
+- A position without a time, or without `max_age_ms`, is compared with none. A fix that repeats its place in its tick is accepted, and its time is not kept.
 - What `partial=true` reads from a lost generation's files, beyond the first 64 MB of its log, is replayed from a later start, and may have a fix that was refused.

@@ -205,6 +205,6 @@ class LatestPlacesTest {
 
         assertThat(api.get("/v1/status").json().path("fixes"))
                 .hasToString("{\"received\":3,\"accepted\":1,\"with_max_age\":3,\"to_result_ms\":"
-                        + (3500 + deliveryMillis) + "}");
+                        + (3500 + deliveryMillis) + ",\"partial\":true}");
     }
 }
