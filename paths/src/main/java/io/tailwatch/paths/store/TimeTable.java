@@ -32,9 +32,12 @@ final class TimeTable {
 
     static final int BYTES_AN_OPEN_TICK = 512;
 
-    /** Stores the position at an index of a batch, and gives it its outcome. */
     interface Storer {
-        /** @param isAnotherFix its tick has a fix of another time, so it is no repeat, whatever its place */
+        /**
+         * Stores the position at an index of a batch, and gives it its outcome.
+         *
+         * @param isAnotherFix its tick has a fix of another time, so it is no repeat, whatever its place
+         */
         void store(int index, boolean isAnotherFix);
     }
 
