@@ -6,6 +6,7 @@ Wrong, leaping and frozen clocks, and the manual clock. [The list of areas](../R
 | --- | --- | --- |
 | [frozen-machine-writes-late-as-exact](frozen-machine-writes-late-as-exact.md) | A machine that is frozen can write a late event as on time | limit |
 | [too-few-clocks](too-few-clocks.md) | Too few clocks cannot outvote a wrong one | limit |
+| [manual-clock-misread-dates](manual-clock-misread-dates.md) | A manual clock that counts from 0 refused dated fixes in some ticks | fixed |
 | [allowed-skew-and-a-lost-zone](allowed-skew-and-a-lost-zone.md) | Six servers with an allowed skew could stop when a zone dies | fixed |
 | [change-waited-for-the-time-without-limit](change-waited-for-the-time-without-limit.md) | A query change waited for the time without a limit | fixed |
 | [clock-leap-fixed-queries-ahead](clock-leap-fixed-queries-ahead.md) | One server's clock leap fixed the whole cluster's queries an hour ahead | fixed |

@@ -4,6 +4,9 @@ Positions, road maps, CSV files and `replay`. [The list of areas](../README.md) 
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [saved-fix-is-late-after-a-renewal](saved-fix-is-late-after-a-renewal.md) | Fix times and refusals do not cross a renewal, a resharding or a switch whole | open |
+| [accepted-fix-lost-its-time](accepted-fix-lost-its-time.md) | A standing vehicle's second fix in a tick was accepted without its time | fixed |
+| [repeat-after-an-outage-was-late](repeat-after-an-outage-was-late.md) | After a long outage, a saved fix's repeat with no tick was `late` | fixed |
 | [repeat-after-the-close-saved-no-name](repeat-after-the-close-saved-no-name.md) | A repeat after the close was accepted without its name | fixed |
 | [repeat-without-a-tick-was-a-new-report](repeat-without-a-tick-was-a-new-report.md) | A repeat with no tick was a new report | fixed |
 | [clock-ahead-saved-nothing](clock-ahead-saved-nothing.md) | A phone whose clock was 1.6 s ahead saved nothing | fixed |

@@ -6,6 +6,7 @@ Exhausted heaps, admission and floods. [The list of areas](../README.md) explain
 | --- | --- | --- |
 | [slow-reader-holds-the-room](slow-reader-holds-the-room.md) | One slow reader of a large feed makes other feeds late | partly fixed |
 | [crowded-region-leaves-queries-out](crowded-region-leaves-queries-out.md) | A region with several times its share of the queries leaves some out | partly fixed |
+| [timed-fixes-stopped-a-shard](timed-fixes-stopped-a-shard.md) | With a long close delay, admitted vehicles' fix times stopped a shard | fixed |
 | [flood-with-changing-headers](flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | fixed |
 | [admitted-trails-never-answered](admitted-trails-never-answered.md) | With a long window, admitted trail queries were never answered | fixed |
 | [feeds-with-long-names-exhausted-the-heap](feeds-with-long-names-exhausted-the-heap.md) | Reading admitted feeds with long names ran a majority out of heap | fixed |
