@@ -4,6 +4,7 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 
 | Entry | Question | Answer |
 | --- | --- | --- |
+| [city-of-0.8.0](city-of-0.8.0.md) | The city through a killed leader, after the first fixes of 0.8.0 | All on time and saved |
 | [scorecard-of-0.7.0](scorecard-of-0.7.0.md) | What does the scorecard give on one machine in 0.7.0? | In one run each, the bad hour, the hot spot and a crash met their goals. The day, the peak, two losses at once, plain clients and idle servers missed. |
 | [figures-of-0.7.0](figures-of-0.7.0.md) | What does the release hold on separate machines? | On very busy hosts, no large load at 99.9%, and the day no better than 0.6.0 |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. |
