@@ -38,7 +38,7 @@ class DeploymentTest {
                 .map(sync -> Path.of(sync.getString("path").replace(".draft", "")))
                 .containsAll(tree(out))
                 .contains(out.getParent(), folder);
-        assertThat(tree(out)).hasSize(9).allMatch(DeploymentTest::isPrivate);
+        assertThat(tree(out)).hasSize(10).allMatch(DeploymentTest::isPrivate);
     }
 
     @Test
