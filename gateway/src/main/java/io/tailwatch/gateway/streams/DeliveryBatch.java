@@ -44,7 +44,12 @@ final class DeliveryBatch implements EventMaker.Batch {
     private final List<Parcel> pending = new ArrayList<>();
     private List<TickResults> ticks = List.of();
     private Loop.Timer earlyLookUp = () -> {};
-    private Loop.Timer lastMoment = () -> {};
+    private Loop.Timer lastRounds = () -> {};
+
+    /** When it stops waiting, if it is held to its deadline. */
+    private long lastMomentMillis = Long.MAX_VALUE;
+
+    private boolean isLastMomentNear;
 
     /** How many results were in when pieces were last cut. */
     private int cutAt;
@@ -93,9 +98,11 @@ final class DeliveryBatch implements EventMaker.Batch {
             if (lost) {
                 ticks.forEach(TickResults::end);
             } else if (order.queries().size() > 0) {
+                if (isPunctual()) {
+                    stopWaitingInTime();
+                }
                 parts.source().collect(ticks, this::release);
                 lookUpNamesEarly();
-                stopWaitingInTime();
             }
             release();
         });
@@ -144,18 +151,16 @@ final class DeliveryBatch implements EventMaker.Batch {
                 names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, mayHold, done));
     }
 
-    /** With most results missing it may be this server that is cut off, and there would be little to save. */
     private void stopWaitingInTime() {
-        long last = outbox.lastWrites.lastMomentMillis(fromTick);
-        if (isPunctual() && last < parts.schedule().cutoffMillis(fromTick) && !pending.isEmpty()) {
-            lastMoment = parts.loop()
-                    .after(Duration.ofMillis(Math.max(0, last - parts.liveness().nowMillis())), () -> {
-                        if (ticks.getFirst().answeredCount() > ticks.getFirst().openCount()) {
-                            ticks.getFirst().end();
-                            release();
-                        }
-                    });
-        }
+        lastMomentMillis = outbox.lastWrites.lastMomentMillis(fromTick);
+        ticks.getFirst().wantBy(lastMomentMillis);
+        long wait = lastMomentMillis
+                - parts.schedule().tickMillis() / 4
+                - parts.liveness().nowMillis();
+        lastRounds = parts.loop().after(Duration.ofMillis(Math.max(0, wait)), () -> {
+            isLastMomentNear = true;
+            release();
+        });
     }
 
     /** A batch that began in good time is held to its deadline. Any other may be a resume, which is owed what others have had. */
@@ -180,9 +185,12 @@ final class DeliveryBatch implements EventMaker.Batch {
             return;
         }
         TickResults first = ticks.getFirst();
-        // Each round of pieces takes half of what was left, so a few leave little for the last.
-        boolean cuts =
-                isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
+        // Each round of pieces takes half of what was left, so a few leave little for the last. Under overload half may
+        // never come.
+        int round = Math.min(
+                first.openCount(),
+                isLastMomentNear ? (first.answeredCount() + first.openCount()) / 8 : Integer.MAX_VALUE);
+        boolean cuts = isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, round);
         cutAt = cuts ? first.answeredCount() : cutAt;
         List<Load> loads = new ArrayList<>();
         int left = 0;
@@ -205,7 +213,7 @@ final class DeliveryBatch implements EventMaker.Batch {
         if (pending.isEmpty()) {
             releasedMillis = parts.liveness().nowMillis();
             earlyLookUp.cancel();
-            lastMoment.cancel();
+            lastRounds.cancel();
             stepsEnded(1);
         }
     }
@@ -295,7 +303,9 @@ final class DeliveryBatch implements EventMaker.Batch {
         steps -= count;
         if (steps == 0) {
             if (isPunctual() && !ticks.isEmpty()) {
-                outbox.lastWrites.note(fromTick, parts.liveness().nowMillis() - releasedMillis);
+                // On busy cores the last moment itself comes late.
+                outbox.lastWrites.note(
+                        fromTick, parts.liveness().nowMillis() - Math.min(releasedMillis, lastMomentMillis));
             }
             onEnd.run();
         }

@@ -73,6 +73,9 @@ final class Part {
     PackedResults results;
     long storedNanos;
 
+    /** At its origin: when its search let go of it. */
+    long cutNanos;
+
     /** The names of the other stores that were last known to hold it, the next to be replaced first. */
     final List<Long> backupHolders = new ArrayList<>(1);
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
+ * @param needMillis how long before the deadline the gateway stops waiting, or 0 if it is not held to that
  * @param origins the servers whose parts are wanted, or none for all. In a healthy tick copies would only repeat their origins.
  * @param relays the servers near the gateway, which it asks for this distant one's parts too. It wants none that they are sent.
  * @param seen by search, the parts that the gateway has had
@@ -23,6 +24,7 @@ record ResultRequest(
         long fromTick,
         int ticks,
         long waitMillis,
+        long needMillis,
         Set<Integer> origins,
         Set<Integer> relays,
         Map<Long, BitSet> seen,
@@ -36,7 +38,7 @@ record ResultRequest(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(64).unsigned(fromTick).unsigned(ticks).unsigned(waitMillis);
-        out.unsigned(origins.size());
+        out.unsigned(needMillis).unsigned(origins.size());
         origins.forEach(out::unsigned);
         out.unsigned(relays.size());
         relays.forEach(out::unsigned);
@@ -55,6 +57,7 @@ record ResultRequest(
         long fromTick = in.unsigned();
         int ticks = in.unsignedInt();
         long waitMillis = in.unsigned();
+        long needMillis = in.unsigned();
         Set<Integer> origins = serversIn(in);
         Set<Integer> relays = serversIn(in);
         Map<Long, BitSet> seen = new HashMap<>();
@@ -65,6 +68,7 @@ record ResultRequest(
                 fromTick,
                 ticks,
                 waitMillis,
+                needMillis,
                 origins,
                 relays,
                 seen,

@@ -69,6 +69,7 @@ public final class ResultStore {
     private final PartCache cache;
     private final AwaitedResults awaited;
     private final ResultCopies copies;
+    private final DeliveryTimes times = new DeliveryTimes();
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
     /** By fetch, for as long as it waits, so that a gateway sends its list once for all the parts. */
@@ -92,7 +93,7 @@ public final class ResultStore {
         loop = platform.newLoop("results");
         cache = new PartCache(platform, loop, space);
         awaited = new AwaitedResults(liveness);
-        copies = new ResultCopies(platform, loop, peers, liveness, cache, backupHolders, this::answerWaiters);
+        copies = new ResultCopies(platform, loop, peers, liveness, cache, times, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
             ResultRequest decoded = ResultRequest.decode(request);
@@ -110,14 +111,10 @@ public final class ResultStore {
     public ResultOutlet begin(RegionView searched, int queries, boolean whole, long positions, boolean hasNames) {
         loop.execute(() -> expectedTick = searched.tick());
         return new ResultOutlet(
-                searched,
-                self,
-                copies.newSearch(),
-                queries,
-                whole,
-                positions,
-                hasNames,
-                (label, runs) -> loop.execute(() -> keep(label, runs)));
+                searched, self, copies.newSearch(), queries, whole, positions, hasNames, (label, runs) -> {
+                    long cutNanos = platform.nanos();
+                    loop.execute(() -> keep(label, runs, cutNanos));
+                });
     }
 
     /** For a search that is over already. */
@@ -134,8 +131,8 @@ public final class ResultStore {
         outlet.end(complete);
     }
 
-    private void keep(Part.Label label, List<ResultRun> runs) {
-        copies.keepNew(label, runs);
+    private void keep(Part.Label label, List<ResultRun> runs, long cutNanos) {
+        copies.keepNew(label, runs, cutNanos);
         expectedTick = label.last() && expectedTick == label.tick() ? NO_TICK : expectedTick;
         answerWaiters();
     }
@@ -149,6 +146,10 @@ public final class ResultStore {
             }
             answerWaiters();
         });
+    }
+
+    public DeliveryTimes times() {
+        return times;
     }
 
     public List<String> problems() {
@@ -165,6 +166,9 @@ public final class ResultStore {
 
     /** A request for a list that is not here gets no parts, and so its gateway sends the list again. */
     private void take(ResultRequest request, CompletableFuture<byte[]> reply) {
+        if (request.needMillis() > 0 && request.queries() != null) {
+            times.noteNeed(request.fetch(), request.fromTick(), request.needMillis());
+        }
         QueryKeys queries = request.queries() != null ? request.queries() : lists.get(request.fetch());
         if (queries == null) {
             answer(new Waiter(request, QueryKeys.ALL, reply), List.of());

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Decides when the results that a fetch still lacks are not to be had. Nothing is called incomplete until most servers have said that they have no more.
  * A server that has just been cut off still holds its lease, and must not say that of a result which the others have delivered.
+ * Busy servers say so too late, so at a tick's last moment it is enough to be in touch with them.
  */
 final class RollCall {
     enum Verdict {
@@ -19,6 +21,8 @@ final class RollCall {
         WAIT,
         /** The results are on servers that have stalled, so the subscriber had better ask again. */
         PUT_OFF,
+        /** What is missing may yet come, but would make the rest late. */
+        OUT_OF_TIME,
         GIVE_UP
     }
 
@@ -47,6 +51,7 @@ final class RollCall {
     private final Map<Integer, ResultReply.Summary> answers = new TreeMap<>();
 
     private long heardMostMillis = NEVER;
+    private long inTouchUntilMillis = Long.MIN_VALUE;
 
     RollCall(Schedule schedule, Liveness liveness, List<TickResults> ticks, long startMillis, int backupHolders) {
         this.backupHolders = backupHolders;
@@ -61,6 +66,11 @@ final class RollCall {
     boolean isPunctual() {
         return !schedule.manual()
                 && startMillis <= schedule.deadlineMillis(first.tick() - 1) + schedule.tickMillis() / 10;
+    }
+
+    /** Another server has answered any request. */
+    void noteReply(long now) {
+        inTouchUntilMillis = now + schedule.tickMillis() / 3;
     }
 
     /** The server has said all that it has. */
@@ -98,14 +108,15 @@ final class RollCall {
         List<Member> unheard = liveness.members().stream()
                 .filter(member -> !hasHeard(member.id()))
                 .toList();
-        if (2 * unheard.stream().filter(member -> !member.joining()).count()
-                        >= liveness.counted().size()
-                || !liveness.hasMajority()) {
+        List<Integer> silent = unheard.stream().map(Member::id).toList();
+        if (now >= first.lastMomentMillis() && isInTouch(now) && (isPunctual() || !awaitsStalled(silent, now))) {
+            return Verdict.OUT_OF_TIME;
+        }
+        if (!leaveAMajority(unheard.stream())) {
             heardMostMillis = NEVER;
             return Verdict.UNANSWERED;
         }
         heardMostMillis = Math.min(heardMostMillis, now);
-        List<Integer> silent = unheard.stream().map(Member::id).toList();
         if (!areLost(silent, now) && (schedule.manual() || !hasWaitedFor(silent, now))) {
             return Verdict.WAIT;
         }
@@ -116,6 +127,18 @@ final class RollCall {
         return now - startMillis >= HOLD_MILLIS && ticks.stream().anyMatch(TickResults::lacksParts)
                 ? Verdict.PUT_OFF
                 : Verdict.WAIT;
+    }
+
+    /** Heartbeats have a connection of their own, so they do not show that results can come. */
+    private boolean isInTouch(long now) {
+        return (now <= inTouchUntilMillis || first.answeredCount() > first.openCount())
+                && leaveAMajority(liveness.members().stream().filter(member -> !liveness.isUp(member.id())));
+    }
+
+    private boolean leaveAMajority(Stream<Member> absent) {
+        return 2 * absent.filter(member -> !member.joining()).count()
+                        < liveness.counted().size()
+                && liveness.hasMajority();
     }
 
     private boolean awaitsStalled(List<Integer> unheard, long now) {

@@ -34,6 +34,8 @@ public final class TickResults {
         }
     }
 
+    static final long NO_LAST_MOMENT = Long.MAX_VALUE;
+
     private static final int LOOKED_UP_TOGETHER = 64;
 
     /** A record with the most matches, and every number at its longest, takes under 3,000 bytes. */
@@ -56,6 +58,7 @@ public final class TickResults {
     private final BitSet ofCompleteMaps = new BitSet();
 
     private List<List<Integer>> teams = List.of();
+    private long lastMomentMillis = NO_LAST_MOMENT;
 
     private int answeredCount;
     private int recordCount;
@@ -92,6 +95,15 @@ public final class TickResults {
 
     public long[] queries() {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
+    }
+
+    /** Its events would be late if it were ended after this time. Only before collecting begins. */
+    public void wantBy(long millis) {
+        lastMomentMillis = millis;
+    }
+
+    long lastMomentMillis() {
+        return lastMomentMillis;
     }
 
     /** Names the servers of each team that does the tick, as far as this server knows. */
