@@ -65,7 +65,7 @@ class DeliveryTest {
     }
 
     @Test
-    void aRegionWithFewResultsIsAskedForAllOfThemAndNotSentALongList() {
+    void aLongListIsNotSentAgainInEachTick() {
         gateway.add("b", 1, LongStream.range(0, 3000).map(i -> REGIONS * i));
         gateway.add("b", 1, LongStream.of(1, 2));
         gateway.add("other", 1, LongStream.of(4, 5));

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Results that can be found without being decoded: a head that is the caller's, the records of some {@link ResultRun}s, a hash
@@ -87,7 +86,7 @@ record PackedResults(Scratch.Copy bytes) {
     Selection select(QueryKeys keys) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + filterWords(slots) + 1) * Long.BYTES;
-        LongArrayList found = keys.isAll() || keys.size() > slots / 4
+        LongArrayList found = keys.size() > slots / 4
                 ? sift(keys.filter(), table, slots)
                 : lookUp(likely(keys, table + slots * Long.BYTES, filterWords(slots)), table, slots);
         int size = 0;
@@ -132,7 +131,7 @@ record PackedResults(Scratch.Copy bytes) {
         return found;
     }
 
-    private LongArrayList sift(@Nullable BloomFilter filter, int table, int slots) {
+    private LongArrayList sift(BloomFilter filter, int table, int slots) {
         LongArrayList found = new LongArrayList(slots / 4);
         HeapBytes read = new HeapBytes(new byte[Math.min(slots, SLOTS_A_READ) * Long.BYTES]);
         long[] passed = new long[Math.min(slots, SLOTS_A_READ)];
@@ -143,7 +142,7 @@ record PackedResults(Scratch.Copy bytes) {
             for (int i = 0; i < count; i++) {
                 long slot = read.longAt(i * Long.BYTES);
                 passed[kept] = slot;
-                kept += filter == null || filter.mayHave(keyIn(slot)) ? (int) (slot >>> (Long.SIZE - 1)) : 0;
+                kept += filter.mayHave(keyIn(slot)) ? (int) (slot >>> (Long.SIZE - 1)) : 0;
             }
             found.addElements(found.size(), passed, 0, kept);
         }

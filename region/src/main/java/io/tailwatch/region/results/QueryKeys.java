@@ -2,6 +2,7 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.paths.BloomFilter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * passes for one of them. Thread-safe.
  */
 final class QueryKeys {
-    static final QueryKeys ALL = new QueryKeys(new byte[0]);
+    static final QueryKeys NONE = new QueryKeys(new byte[0]);
 
     private final ByteBuffer keys;
 
@@ -21,11 +22,23 @@ final class QueryKeys {
     }
 
     static QueryKeys of(long[] ids) {
-        ByteBuffer keys = ByteBuffer.allocate(Integer.BYTES * ids.length);
-        for (long id : ids) {
-            keys.putInt(keyOf(id));
-        }
-        return new QueryKeys(keys.array());
+        return ofKeys(Arrays.stream(ids).mapToInt(QueryKeys::keyOf).toArray());
+    }
+
+    static QueryKeys ofKeys(int[] keys) {
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * keys.length);
+        bytes.asIntBuffer().put(keys);
+        return new QueryKeys(bytes.array());
+    }
+
+    /** For keys that it does not have. */
+    QueryKeys plus(QueryKeys more) {
+        return more.size() == 0
+                ? this
+                : new QueryKeys(ByteBuffer.allocate(keys.limit() + more.keys.limit())
+                        .put(encoded())
+                        .put(more.encoded())
+                        .array());
     }
 
     static int keyOf(long query) {
@@ -36,10 +49,6 @@ final class QueryKeys {
         return keys.array();
     }
 
-    boolean isAll() {
-        return size() == 0;
-    }
-
     int size() {
         return keys.limit() / Integer.BYTES;
     }
@@ -48,9 +57,8 @@ final class QueryKeys {
         return keys.getInt(index * Integer.BYTES);
     }
 
-    /** Null if all are wanted. */
-    synchronized @Nullable BloomFilter filter() {
-        if (filter == null && !isAll()) {
+    synchronized BloomFilter filter() {
+        if (filter == null) {
             filter = new BloomFilter(size());
             for (int i = 0; i < size(); i++) {
                 filter.add(get(i));

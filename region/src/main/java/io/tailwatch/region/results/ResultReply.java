@@ -12,11 +12,13 @@ import java.util.stream.Stream;
 
 /**
  * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds, and the servers that it misses.
- * Then, for each part, come its label, its whole size, the wanted records each behind its length, and a zero.
+ * Then, for each part, come its label, the wanted records each behind its length, and a zero. It is empty if the store lacks the request's list of queries.
  */
 final class ResultReply {
     /** What a reply says besides its records. */
-    record Summary(long nextHeldTick, Set<Integer> missed, int parts, long wholeBytes) {}
+    record Summary(long nextHeldTick, Set<Integer> missed, int parts) {}
+
+    static final byte[] LACKS_THE_LIST = {};
 
     private record Section(byte[] head, PackedResults.Selection records) {}
 
@@ -35,12 +37,9 @@ final class ResultReply {
         for (int i = 0; i < parts.size(); i++) {
             Part.Label label = parts.get(i).label;
             try {
-                PackedResults part = results.get(i);
-                PackedResults.Selection wanted = part.select(queries);
-                byte[] head = label.write(new ByteWriter(48))
-                        .unsigned(part.bytes().length())
-                        .toArray();
-                var section = new Section(head, wanted);
+                var section = new Section(
+                        label.write(new ByteWriter(48)).toArray(),
+                        results.get(i).select(queries));
                 sections.add(section);
                 size += section.head.length + section.records.size() + ResultRun.LENGTH_BYTES;
             } catch (Scratch.DamagedException _) {
@@ -74,12 +73,9 @@ final class ResultReply {
         Set<Integer> missed =
                 Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
         int parts = 0;
-        long wholeBytes = 0;
         for (; in.hasMore(); parts++) {
-            Part.Label part = Part.Label.read(in);
-            wholeBytes += in.unsigned();
-            taker.accept(part, in);
+            taker.accept(Part.Label.read(in), in);
         }
-        return new Summary(nextHeldTick, missed, parts, wholeBytes);
+        return new Summary(nextHeldTick, missed, parts);
     }
 }

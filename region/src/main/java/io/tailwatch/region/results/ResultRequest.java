@@ -13,23 +13,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
- * @param needMillis how long before the deadline the gateway stops waiting, or 0 if it is not held to that
  * @param origins the servers whose parts are wanted, or none for all. In a healthy tick copies would only repeat their origins.
  * @param relays the servers near the gateway, which it asks for this distant one's parts too. It wants none that they are sent.
  * @param seen by search, the parts that the gateway has had
  * @param fetch names all of a gateway's requests for these ticks
- * @param queries null if the store has just sent parts for them, and so keeps them under that name
+ * @param queries null if the store has been sent them with a wait, and so keeps them under that name
  */
 record ResultRequest(
         long fromTick,
         int ticks,
         long waitMillis,
-        long needMillis,
+        Gateway gateway,
         Set<Integer> origins,
         Set<Integer> relays,
         Map<Long, BitSet> seen,
         long fetch,
-        @Nullable QueryKeys queries) {
+        @Nullable Queries queries) {
+
+    /**
+     * The one that asks.
+     *
+     * @param needMillis how long before the deadline it stops waiting, or 0 if it is not held to that
+     * @param sparePercent how much of a tick was left at that time when the tick before had come whole, or 0 if it did not
+     */
+    record Gateway(int id, long needMillis, long sparePercent) {
+        static final long ALL_SPARE = 100;
+    }
+
+    /**
+     * Those of a {@link StandingList}, and some more.
+     *
+     * @param listed none if the store has been sent them before
+     */
+    record Queries(long list, QueryKeys listed, QueryKeys additions) {
+        static final long NO_LIST = 0;
+
+        static Queries only(QueryKeys keys) {
+            return new Queries(NO_LIST, QueryKeys.NONE, keys);
+        }
+    }
 
     boolean wants(Part.Label part) {
         BitSet had = seen.get(part.search());
@@ -38,14 +60,18 @@ record ResultRequest(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(64).unsigned(fromTick).unsigned(ticks).unsigned(waitMillis);
-        out.unsigned(needMillis).unsigned(origins.size());
+        out.unsigned(gateway.id).unsigned(gateway.needMillis).unsigned(gateway.sparePercent);
+        out.unsigned(origins.size());
         origins.forEach(out::unsigned);
         out.unsigned(relays.size());
         relays.forEach(out::unsigned);
         out.unsigned(seen.size());
         seen.forEach((search, parts) -> out.signed(search).block(parts.toByteArray()));
         out.signed(fetch);
-        return (queries == null ? out : out.block(queries.encoded())).toArray();
+        if (queries != null) {
+            out.unsigned(queries.list).block(queries.listed.encoded()).block(queries.additions.encoded());
+        }
+        return out.toArray();
     }
 
     private static Set<Integer> serversIn(ByteReader in) {
@@ -57,7 +83,7 @@ record ResultRequest(
         long fromTick = in.unsigned();
         int ticks = in.unsignedInt();
         long waitMillis = in.unsigned();
-        long needMillis = in.unsigned();
+        Gateway gateway = new Gateway(in.unsignedInt(), in.unsigned(), in.unsigned());
         Set<Integer> origins = serversIn(in);
         Set<Integer> relays = serversIn(in);
         Map<Long, BitSet> seen = new HashMap<>();
@@ -68,11 +94,11 @@ record ResultRequest(
                 fromTick,
                 ticks,
                 waitMillis,
-                needMillis,
+                gateway,
                 origins,
                 relays,
                 seen,
                 in.signed(),
-                in.hasMore() ? new QueryKeys(in.block()) : null);
+                in.hasMore() ? new Queries(in.unsigned(), new QueryKeys(in.block()), new QueryKeys(in.block())) : null);
     }
 }

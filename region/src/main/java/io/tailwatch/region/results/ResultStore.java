@@ -14,7 +14,6 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,11 +68,9 @@ public final class ResultStore {
     private final PartCache cache;
     private final AwaitedResults awaited;
     private final ResultCopies copies;
-    private final DeliveryTimes times = new DeliveryTimes();
+    private final DeliveryTimes times;
+    private final KeptLists lists;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
-
-    /** By fetch, for as long as it waits, so that a gateway sends its list once for all the parts. */
-    private final Map<Long, QueryKeys> lists = new HashMap<>();
 
     /** By their first ticks. */
     private final TreeMap<Long, Silence> silences = new TreeMap<>();
@@ -93,6 +90,8 @@ public final class ResultStore {
         loop = platform.newLoop("results");
         cache = new PartCache(platform, loop, space);
         awaited = new AwaitedResults(liveness);
+        times = new DeliveryTimes(platform::nanos);
+        lists = new KeptLists(loop);
         copies = new ResultCopies(platform, loop, peers, liveness, cache, times, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
@@ -164,20 +163,14 @@ public final class ResultStore {
         return cache.fileBytes();
     }
 
-    /** A request for a list that is not here gets no parts, and so its gateway sends the list again. */
     private void take(ResultRequest request, CompletableFuture<byte[]> reply) {
-        if (request.needMillis() > 0 && request.queries() != null) {
-            times.noteNeed(request.fetch(), request.fromTick(), request.needMillis());
-        }
-        QueryKeys queries = request.queries() != null ? request.queries() : lists.get(request.fetch());
+        times.noteRequest(request.fromTick(), request.gateway());
+        QueryKeys queries = lists.wantedBy(request);
         if (queries == null) {
-            answer(new Waiter(request, QueryKeys.ALL, reply), List.of());
-            return;
+            reply.complete(ResultReply.LACKS_THE_LIST);
+        } else {
+            serve(new Waiter(request, queries, reply));
         }
-        if (request.waitMillis() > 0 && lists.put(request.fetch(), queries) == null) {
-            loop.after(Duration.ofMillis(request.waitMillis()), () -> lists.remove(request.fetch()));
-        }
-        serve(new Waiter(request, queries, reply));
     }
 
     private void serve(Waiter waiter) {

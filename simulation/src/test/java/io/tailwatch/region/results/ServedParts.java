@@ -23,6 +23,9 @@ public final class ServedParts {
 
     public static List<Served> in(byte[] reply) {
         List<Served> parts = new ArrayList<>();
+        if (Arrays.equals(reply, ResultReply.LACKS_THE_LIST)) {
+            return parts;
+        }
         ResultReply.read(reply, (label, in) -> {
             Map<Long, byte[]> exact = new HashMap<>();
             for (int length = ResultRun.readLength(in); length > 0; length = ResultRun.readLength(in)) {
