@@ -29,9 +29,6 @@ final class StreamOutbox {
 
     private static final Duration ASK_AGAIN = Duration.ofMillis(10);
 
-    /** A write may take so many times as long as its stream's last did. */
-    private static final double WRITING_MARGIN = 1.25;
-
     /** How long a subscriber may take nothing. */
     private static final long STALL_MILLIS = 30_000;
 
@@ -226,8 +223,7 @@ final class StreamOutbox {
         @Override
         public byte @Nullable [] begin() {
             begun.run();
-            long writingMillis =
-                    (long) (WRITING_MARGIN * stream.millisPerByte * Math.max(0, events.size - Sink.SLICE_BYTES));
+            long writingMillis = stream.pace.millisFor(Math.max(0, events.size - Sink.SLICE_BYTES));
             EncodedEvents.Encoding chosen;
             long now = parts.liveness().latestMillis();
             do {
@@ -268,7 +264,7 @@ final class StreamOutbox {
         public @Nullable ByteBuffer lastSlice() {
             byte[] all = encoding().bytes();
             int from = all.length - Sink.SLICE_BYTES;
-            stream.millisPerByte = writingNanos / 1e6 / Math.max(from, Sink.SLICE_BYTES);
+            stream.pace.note(writingNanos / 1e6, Math.max(from, Sink.SLICE_BYTES));
             if (!parts.liveness().hasMajority()) {
                 breakOff(Ending.NO_MAJORITY);
                 return null;

@@ -15,6 +15,7 @@ final class Subscriber {
     final Order.Kind kind;
     final Sink sink;
     final long openedMillis;
+    final WritingPace pace = new WritingPace();
     long nextTick;
 
     /** The size of its last event, as {@link Order#weight} counts it. */
@@ -31,9 +32,6 @@ final class Subscriber {
 
     /** Whether its batch is one step of catching up, after which it does not queue anew. */
     boolean keepsPlace;
-
-    /** What its network needed in its last write of several slices. */
-    volatile double millisPerByte;
 
     long lastWriteMillis;
     boolean ended;

@@ -57,6 +57,17 @@ class LastSliceTest {
     }
 
     @Test
+    void aSteadyReaderWithLittleTimeToSpareIsOnTime() {
+        Client slow = gateway.feed("a", TICK);
+        slow.writeMillis = 870;
+        gateway.run(TICK, TICK + 9);
+        gateway.pass(900);
+
+        assertThat(slow.aborted).isFalse();
+        assertThat(slow.statuses()).endsWith((" " + "e".repeat(QUERIES)).repeat(6));
+    }
+
+    @Test
     void aReaderThatIsKnownToBeSlowCatchesUpUnbrokenAndEveryMarkIsTrue() {
         gateway.run(TICK, TICK + 1);
         Client slow = gateway.feed("a", TICK);
