@@ -22,6 +22,9 @@ final class EncodingRoom {
     /** A large claim may wait for a slow reader. One that is this much smaller, and fits, need not. */
     private static final int PASSING_DIVISOR = 4;
 
+    /** The largest event's claim is over twice the room. With what others may hold meanwhile, the heap must bear so many rooms. */
+    private static final double MOST_ROOMS = 2.5;
+
     private record Claim(long bytes, Consumer<Grant> start) {}
 
     /** For one thread at a time. */
@@ -113,9 +116,19 @@ final class EncodingRoom {
     private synchronized boolean resize(Grant grant, long wanted) {
         count(grant.bytes, -1);
         long spare = mostBytes / SPARE_DIVISOR;
-        boolean fits = taken + wanted <= mostBytes || (wanted <= smallBytes() ? takenBySmall + wanted : taken) <= spare;
+        boolean fits = taken + wanted <= mostBytes
+                || (wanted <= smallBytes() ? takenBySmall + wanted : taken) <= spare
+                || goesBesideItsLast(wanted);
         grant.bytes = fits ? wanted : grant.bytes;
         count(grant.bytes, 1);
         return fits;
+    }
+
+    /**
+     * An unsent event holds two thirds of its claim. So if that is over half of the room, one slow reader would keep the feed's next
+     * event from all the others.
+     */
+    private boolean goesBesideItsLast(long wanted) {
+        return wanted > mostBytes / 2 && taken <= wanted / 8 * 7 && (double) (taken + wanted) <= MOST_ROOMS * (double) mostBytes;
     }
 }

@@ -90,8 +90,9 @@ class EncodingRoomTest {
     void aMuchSmallerFeedPassesOneThatWaitsForASlowReader() {
         List<String> started = new ArrayList<>();
         EncodingRoom room = roomWithASlowReader();
-        room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("large"));
-        room.await(room.mostBytes() * 3 / 10, false, _ -> started.add("nearly as large"));
+        room.count(room.mostBytes() * 4 / 10, 1);
+        room.await(room.mostBytes() * 5 / 10, false, _ -> started.add("large"));
+        room.await(room.mostBytes() * 2 / 10, false, _ -> started.add("nearly as large"));
         room.await(room.mostBytes() / 10, false, _ -> started.add("small"));
         room.review();
 
@@ -99,11 +100,23 @@ class EncodingRoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/memory/slow-reader-holds-the-room.md", withExceptions = AssertionError.class)
     void andSoDoesTheSameFeedsQuickReader() {
         List<String> started = new ArrayList<>();
         EncodingRoom room = roomWithASlowReader();
         room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("large"));
+        room.await(room.mostBytes() * 8 / 10, false, _ -> started.add("another"));
+        room.review();
+
+        assertThat(started).containsExactly("large");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/memory/slow-reader-holds-the-room.md", withExceptions = AssertionError.class)
+    void evenIfItsEventsAreNearlyTheLargestThatAreAllowed() {
+        List<String> started = new ArrayList<>();
+        var room = new EncodingRoom(HEAP_BYTES);
+        room.count(2 * HEAP_BYTES / 10, 1);
+        room.await(3 * HEAP_BYTES / 10, false, _ -> started.add("large"));
         room.review();
 
         assertThat(started).containsExactly("large");
