@@ -51,6 +51,9 @@ final class DeliveryBatch implements EventMaker.Batch {
 
     private boolean isLastMomentNear;
 
+    /** Whether its streams were open at the close, and there is still time to serve them by the deadline. */
+    private boolean isFollowed;
+
     /** How many results were in when pieces were last cut. */
     private int cutAt;
 
@@ -85,6 +88,11 @@ final class DeliveryBatch implements EventMaker.Batch {
     }
 
     void start(List<Subscriber> streams, int mostTicks, Admission admission) {
+        Schedule schedule = parts.schedule();
+        long close = schedule.closeMillis(fromTick);
+        isFollowed = !schedule.manual()
+                && startMillis <= outbox.lastWrites.lastMomentMillis(fromTick) - schedule.tickMillis() / 10
+                && streams.stream().allMatch(stream -> stream.openedMillis <= close);
         compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
             if (!admission.admits(order)) {
                 order.shares().forEach(DeliveryBatch::tellStreams);
@@ -153,7 +161,7 @@ final class DeliveryBatch implements EventMaker.Batch {
 
     private void stopWaitingInTime() {
         lastMomentMillis = outbox.lastWrites.lastMomentMillis(fromTick);
-        ticks.getFirst().wantBy(lastMomentMillis);
+        ticks.getFirst().wantBy(lastMomentMillis, isFollowed);
         long wait = lastMomentMillis
                 - parts.schedule().tickMillis() / 4
                 - parts.liveness().nowMillis();
@@ -163,10 +171,11 @@ final class DeliveryBatch implements EventMaker.Batch {
         });
     }
 
-    /** A batch that began in good time is held to its deadline. Any other may be a resume, which is owed what others have had. */
+    /** A batch that began in good time, or whose streams have only slipped, is held to its deadline. Any other may be a resume, which is owed what others have had. */
     private boolean isPunctual() {
         Schedule schedule = parts.schedule();
-        return !schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2;
+        return isFollowed
+                || (!schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2);
     }
 
     @Override

@@ -129,6 +129,8 @@ final class EncodingRoom {
      * event from all the others.
      */
     private boolean goesBesideItsLast(long wanted) {
-        return wanted > mostBytes / 2 && taken <= wanted / 8 * 7 && (double) (taken + wanted) <= MOST_ROOMS * (double) mostBytes;
+        return wanted > mostBytes / 2
+                && taken <= wanted / 8 * 7
+                && (double) (taken + wanted) <= MOST_ROOMS * (double) mostBytes;
     }
 }

@@ -91,6 +91,20 @@ class LastMomentTest {
     }
 
     @Test
+    void aStreamThatHasSlippedByMostOfATickIsOnTimeInTheNext() {
+        Client feed = gateway.feed("a", TICK);
+        feed.delayMillis = 1600;
+        gateway.run(TICK, TICK);
+        feed.delayMillis = 0;
+        findAFew(TICK + 1, 300);
+        passTo(TICK + 1, 800);
+        gateway.replyMillis = 400;
+        passTo(TICK + 1, 1500);
+
+        assertThat(feed.statuses()).isEqualTo("l".repeat(QUERIES) + " " + aFew("e"));
+    }
+
+    @Test
     void aGatewayThatHasJustBeenCutOffDoesNotStopWaiting() {
         Client feed = gateway.feed("a", TICK);
         findAFew(TICK, 600);

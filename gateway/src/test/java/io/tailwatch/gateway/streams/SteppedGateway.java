@@ -342,7 +342,8 @@ final class SteppedGateway {
     private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
         client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
-        client.handle = streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
+        client.handle = streams.open(
+                        new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Region 2 gives out its results a few at a time. Query 2 is its first. */
@@ -71,6 +72,42 @@ class StreamedPartsTest {
 
         assertThat(feed.events.getFirst().positions()).isEqualTo(POSITIONS);
         assertThat(single.events.getFirst().positions()).isEqualTo(FeedEvent.UNCOUNTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, false, n", "100, true, n", "100, false, i"})
+    void manyResultsThatAreGivenUpAreNotSentAndThenNoRiderIsKnownToBeAbsent(
+            int found, boolean hasItsShare, String absent) {
+        Client feed = gateway.feed("a", TICK);
+        gateway.tick(TICK, 0, 1);
+        giveOut(0, found);
+        outlet.giveUp(
+                results.subList(found, OWN).stream()
+                        .map(result -> Result.incomplete(result.query(), TICK))
+                        .toList(),
+                hasItsShare);
+        outlet.end(true);
+        gateway.pass(10);
+
+        assertThat(feed.statuses()).isEqualTo("e".repeat(found) + "i".repeat(OWN - found) + absent);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffDoesNotMakeThemUp() {
+        Client feed = gateway.feed("a", TICK);
+        gateway.tick(TICK, 0, 1);
+        outlet.giveUp(
+                results.stream()
+                        .map(result -> Result.incomplete(result.query(), TICK))
+                        .toList(),
+                false);
+        outlet.end(true);
+        gateway.replyMillis = 50;
+        gateway.pass(10);
+        gateway.replyMillis = 5000;
+        gateway.pass(900);
+
+        assertThat(feed.events).isEmpty();
     }
 
     @Test

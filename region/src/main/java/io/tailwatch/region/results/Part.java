@@ -21,6 +21,7 @@ final class Part {
      * @param share of the search's queries
      * @param coverage in the last part, for all of them together
      * @param whole whether the region had every position, so that a rider whom it did not find is not there
+     * @param leavesOut in the last part: whether the search has given up queries that have no record. It then proves no rider absent.
      * @param positions as {@link io.tailwatch.model.FeedEvent#positions}
      * @param hasNames whether any vehicle has a name in the tick. If none has, no gateway asks the shards.
      */
@@ -33,13 +34,17 @@ final class Part {
             float share,
             Coverage coverage,
             boolean whole,
+            boolean leavesOut,
             long positions,
             boolean hasNames) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index);
             out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
             out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
-            return out.unsigned(whole ? 1 : 0).signed(positions).unsigned(hasNames ? 1 : 0);
+            return out.unsigned(whole ? 1 : 0)
+                    .unsigned(leavesOut ? 1 : 0)
+                    .signed(positions)
+                    .unsigned(hasNames ? 1 : 0);
         }
 
         static Label read(ByteReader in) {
@@ -51,6 +56,7 @@ final class Part {
                     in.unsignedInt() == 1,
                     Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
+                    in.unsignedInt() == 1,
                     in.unsignedInt() == 1,
                     in.signed(),
                     in.unsignedInt() == 1);

@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.Part.Coverage;
 import java.util.ArrayList;
@@ -17,6 +18,11 @@ public final class ResultOutlet {
 
     static final int MOST_FULL_PARTS = 12;
 
+    /** Results that are given up are left out if they are over this part of the search, and over so many. */
+    private static final int LEFT_OUT_DIVISOR = 4;
+
+    private static final int LEAST_LEFT_OUT = 256;
+
     private final RegionView searched;
     private final int origin;
     private final long search;
@@ -30,6 +36,7 @@ public final class ResultOutlet {
     private long weight;
     private int parts;
     private int partsAtLastFlush;
+    private boolean leavesOut;
 
     ResultOutlet(
             RegionView searched,
@@ -56,6 +63,17 @@ public final class ResultOutlet {
         weight += run.weight();
         if (weight >= LEAST_WEIGHT && results >= queries / MOST_FULL_PARTS) {
             cut(false, Coverage.NONE);
+        }
+    }
+
+    /**
+     * Adds the results that there was no time for. Many would hold up the last ones that were found, so they are left out, and gateways
+     * make them up. No rider is then known to be absent in this tick, which is too dear for a few, or for what is other teams' share.
+     */
+    public synchronized void giveUp(List<Result> incomplete, boolean hasItsShare) {
+        leavesOut = !hasItsShare && incomplete.size() > Math.max(LEAST_LEFT_OUT, queries / LEFT_OUT_DIVISOR);
+        if (!leavesOut) {
+            add(ResultRun.of(incomplete));
         }
     }
 
@@ -87,7 +105,17 @@ public final class ResultOutlet {
         float share = queries == 0 ? 1 : (float) results / queries;
         keeper.keep(
                 new Part.Label(
-                        searched.tick(), origin, search, parts++, last, share, coverage, whole, positions, hasNames),
+                        searched.tick(),
+                        origin,
+                        search,
+                        parts++,
+                        last,
+                        share,
+                        coverage,
+                        whole,
+                        leavesOut,
+                        positions,
+                        hasNames),
                 runs);
         runs = new ArrayList<>();
         results = 0;

@@ -227,6 +227,7 @@ public final class ResultStore {
                         1,
                         Coverage.SILENCE,
                         silence.getValue().isWhole.test(tick),
+                        false,
                         0,
                         false);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_BACKUP_HOLDER));

@@ -62,10 +62,11 @@ final class RollCall {
         first = ticks.getFirst();
     }
 
-    /** Whether the fetch began as its tick closed, or as the tick before was written in time. A later one may be a subscriber's return, which is owed all that others have had. */
+    /** A fetch that began well after its tick's close, and the deadline before, may be for a subscriber's return, which is owed all that others have had. */
     boolean isPunctual() {
-        return !schedule.manual()
-                && startMillis <= schedule.deadlineMillis(first.tick() - 1) + schedule.tickMillis() / 10;
+        return first.isFollowed()
+                || (!schedule.manual()
+                        && startMillis <= schedule.deadlineMillis(first.tick() - 1) + schedule.tickMillis() / 10);
     }
 
     /** Another server has answered any request. */

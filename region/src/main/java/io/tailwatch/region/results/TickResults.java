@@ -64,6 +64,8 @@ public final class TickResults {
     private int recordCount;
     private int givenUpCount;
     private boolean everyRegionWhole;
+    private boolean anyLeftOut;
+    private boolean isFollowed;
     private boolean ended;
     private boolean putOff;
     private volatile long positions = FeedEvent.UNCOUNTED;
@@ -97,9 +99,18 @@ public final class TickResults {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
     }
 
-    /** Its events would be late if it were ended after this time. Only before collecting begins. */
-    public void wantBy(long millis) {
+    /**
+     * Its events would be late if it were ended after this time. Only before collecting begins.
+     *
+     * @param followed whether all of its streams were open when it closed, so that none is a subscriber's return
+     */
+    public void wantBy(long millis, boolean followed) {
         lastMomentMillis = millis;
+        isFollowed = followed;
+    }
+
+    boolean isFollowed() {
+        return isFollowed;
     }
 
     long lastMomentMillis() {
@@ -143,7 +154,8 @@ public final class TickResults {
             if (isLastOf(completeRegions, last) || (last.search() == Part.SILENCE)) {
                 ofCompleteMaps.or(Objects.requireNonNull(completeRegions.get(last.coverage())));
             }
-            everyRegionWhole |= last.whole() && isLastOf(wholeRegions, last);
+            everyRegionWhole |= last.whole() && !last.leavesOut() && isLastOf(wholeRegions, last);
+            anyLeftOut |= last.leavesOut();
         }
     }
 
@@ -250,7 +262,7 @@ public final class TickResults {
     }
 
     boolean hasGivenUp() {
-        return givenUpCount > 0;
+        return givenUpCount > 0 || (anyLeftOut && !everyRegionWhole && recordCount < queries.size());
     }
 
     long[] openQueries() {
