@@ -91,6 +91,7 @@ final class SteppedGateway {
     final Streams streams;
     int requests;
     long requestBytes;
+    long copyBytes;
 
     private final Map<Integer, Object> runs = new HashMap<>();
     private final IntFunction<ResultSpace> spaces;
@@ -469,6 +470,7 @@ final class SteppedGateway {
                 requests += topic == Topic.RESULTS ? 1 : 0;
                 requestBytes += topic == Topic.RESULTS ? request.length : 0;
                 boolean isCopy = topic == Topic.RESULT_COPY;
+                copyBytes += isCopy ? request.length : 0;
                 CompletableFuture<byte[]> reply = new CompletableFuture<>();
                 BooleanSupplier connected = () ->
                         !silent.contains(server) && !silent.contains(self) && (!isCopy || run.equals(runs.get(self)));
