@@ -14,6 +14,11 @@ public final class BloomFilter {
         words = new long[Math.max(1, Math.ceilDiv(mostKeys, KEYS_A_WORD))];
     }
 
+    public BloomFilter(BloomFilter other) {
+        words = other.words.clone();
+        keys = other.keys;
+    }
+
     /** A hash of 31 bits. */
     public static int keyOf(long id) {
         return (int) HashCommon.murmurHash3(id) & Integer.MAX_VALUE;

@@ -14,11 +14,19 @@ final class QueryKeys {
 
     private final ByteBuffer keys;
 
+    /** Has its first keys. Its filter is copied, since making a long list's takes as long as answering for a whole search. */
+    private final @Nullable QueryKeys base;
+
     /** It fits a core's own cache. */
     private @Nullable BloomFilter filter;
 
     QueryKeys(byte[] encoded) {
+        this(encoded, null);
+    }
+
+    private QueryKeys(byte[] encoded, @Nullable QueryKeys base) {
         keys = ByteBuffer.wrap(encoded);
+        this.base = base;
     }
 
     static QueryKeys of(long[] ids) {
@@ -31,14 +39,14 @@ final class QueryKeys {
         return new QueryKeys(bytes.array());
     }
 
-    /** For keys that it does not have. */
+    /** For a few keys that it does not have. */
     QueryKeys plus(QueryKeys more) {
         return more.size() == 0
                 ? this
                 : new QueryKeys(ByteBuffer.allocate(keys.limit() + more.keys.limit())
                         .put(encoded())
                         .put(more.encoded())
-                        .array());
+                        .array(), this);
     }
 
     static int keyOf(long query) {
@@ -59,8 +67,8 @@ final class QueryKeys {
 
     synchronized BloomFilter filter() {
         if (filter == null) {
-            filter = new BloomFilter(size());
-            for (int i = 0; i < size(); i++) {
+            filter = base == null ? new BloomFilter(size()) : new BloomFilter(base.filter());
+            for (int i = base == null ? 0 : base.size(); i < size(); i++) {
                 filter.add(get(i));
             }
         }
