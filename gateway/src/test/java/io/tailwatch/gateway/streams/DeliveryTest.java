@@ -643,6 +643,27 @@ class DeliveryTest {
     }
 
     @Test
+    void whereEveryCopyIsSlowAPartIsSentOnceUnlessItsHolderFallsQuiet() {
+        begin(1);
+        long before = gateway.copyBytes;
+        gateway.run(START + 1, START + 1);
+        long ofATick = gateway.copyBytes - before;
+        gateway.copyMillis = 100;
+        gateway.run(START + 2, START + 8);
+        gateway.pass(900);
+        before = gateway.copyBytes;
+        gateway.run(START + 9, START + 9);
+        gateway.pass(900);
+        assertThat(gateway.copyBytes - before).isEqualTo(ofATick);
+
+        before = gateway.copyBytes;
+        gateway.run(START + 10, START + 10);
+        gateway.quiet.addAll(List.of(0, 1, 2));
+        gateway.pass(120);
+        assertThat(gateway.copyBytes - before).isGreaterThan(ofATick * 3 / 2);
+    }
+
+    @Test
     void whatAResumeReadsOfThePastCountsAsStaleOnlyIfItIsMissing() {
         begin(40);
         gateway.single(0, START - 100);

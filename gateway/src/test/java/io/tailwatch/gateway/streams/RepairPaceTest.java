@@ -4,9 +4,9 @@ import static io.tailwatch.gateway.streams.SteppedGateway.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
-import io.tailwatch.transport.Drain;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.transport.Drain;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;

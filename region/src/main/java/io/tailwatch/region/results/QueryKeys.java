@@ -43,10 +43,12 @@ final class QueryKeys {
     QueryKeys plus(QueryKeys more) {
         return more.size() == 0
                 ? this
-                : new QueryKeys(ByteBuffer.allocate(keys.limit() + more.keys.limit())
-                        .put(encoded())
-                        .put(more.encoded())
-                        .array(), this);
+                : new QueryKeys(
+                        ByteBuffer.allocate(keys.limit() + more.keys.limit())
+                                .put(encoded())
+                                .put(more.encoded())
+                                .array(),
+                        this);
     }
 
     static int keyOf(long query) {
