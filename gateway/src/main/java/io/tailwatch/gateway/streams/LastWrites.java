@@ -8,8 +8,8 @@ import java.util.Arrays;
  * region would make every event late, so a batch stops waiting sooner. See journal/the-last-moment.md. On the loop.
  */
 final class LastWrites {
-    /** It goes by the second longest of these. Any one may meet a pause, but a late tick costs far more than an early stop. */
-    private static final int TICKS = 8;
+    /** It goes by their median, since any may meet a pause, and that says nothing of the next. */
+    private static final int TICKS = 5;
 
     /** This part of a tick is left for the way to the subscriber, whose client judges lateness too. */
     private static final int RECEIPT_DIVISOR = 25;
@@ -37,7 +37,7 @@ final class LastWrites {
     long lastMomentMillis(long tick) {
         long[] sorted = millis.clone();
         Arrays.sort(sorted);
-        long needed = sorted[TICKS - 2] * 5 / 4 + schedule.tickMillis() / RECEIPT_DIVISOR;
+        long needed = sorted[TICKS / 2] * 5 / 4 + schedule.tickMillis() / RECEIPT_DIVISOR;
         return Math.min(
                 schedule.cutoffMillis(tick),
                 schedule.deadlineMillis(tick) - Math.min(needed, schedule.tickMillis() / 3));

@@ -77,14 +77,14 @@ class LastMomentTest {
     }
 
     @Test
-    void twoSlowTicksMoveTheLastMomentAndRegionsAreTold() {
+    void slowWritesMoveTheLastMomentAndRegionsAreTold() {
         Client feed = gateway.feed("a", TICK);
         gateway.run(TICK, TICK + 2);
         assertThat(gateway.stores.get(1).times().gatewaysMillis()).isEqualTo(100);
         feed.delayMillis = 200;
-        gateway.run(TICK + 3, TICK + 4);
-        findAFew(TICK + 5, 600);
-        passTo(TICK + 5, 1500);
+        gateway.run(TICK + 3, TICK + 5);
+        findAFew(TICK + 6, 600);
+        passTo(TICK + 6, 1500);
 
         assertThat(feed.statuses()).endsWith(" " + aFew("e"));
         assertThat(gateway.stores.get(1).times().gatewaysMillis()).isBetween(250L, 300L);
