@@ -12,6 +12,7 @@ import gzip
 import json
 import math
 import re
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -164,9 +165,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--close-delay-ms", type=int, default=500)
+    parser.add_argument("--ticks", type=int, nargs=2, default=(0, sys.maxsize), metavar="TICK", help="first and last")
     options = parser.parse_args()
     servers = [Server(path, options.close_delay_ms) for path in sorted(options.folder.rglob("server-*.samples"))]
     known = sorted({tick for server in servers for tick in server.ends})
+    known = [tick for tick in known if options.ticks[0] <= tick <= options.ticks[1]]
     ticks = [tick for tick in known if ends_of(servers, tick, "SEARCH") and ends_of(servers, tick, "WRITE")]
     slowest = sorted(ticks, key=lambda tick: -max(ends_of(servers, tick, "MERGE").values()))[: len(ticks) // 20 + 1]
     print(f"{len(servers)} servers, {len(ticks)} ticks. The slowest are the {len(slowest)} whose merges ended last.\n")
