@@ -1,5 +1,7 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.region.results.DeliveryTimes;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 
@@ -8,24 +10,41 @@ final class Deadlines {
     private final TickParts parts;
     private final Loop loop;
     private final Runnable wake;
+    private final SearchLimit limit;
     private long alarmMillis;
 
     Deadlines(TickParts parts, Loop loop, Runnable wake) {
         this.parts = parts;
         this.loop = loop;
         this.wake = wake;
+        limit = new SearchLimit(parts.liveness(), parts.config().schedule());
+    }
+
+    /** Before a tick's search, for that and the later ones. */
+    void allowForDelivery(RegionView task) {
+        DeliveryTimes times = parts.results().times();
+        limit.review(task.map().servers(), times.copyMillis(), times.gatewaysMillis());
     }
 
     boolean searchesAreOver(long tick) {
-        return hasCome(parts.clock().afterClose(tick, searchMillis()));
+        return isOver(tick, parts.config().schedule().searchMillis());
     }
 
     boolean answersAreOver(long tick) {
-        return hasCome(parts.clock().afterClose(tick, parts.config().schedule().answerMillis()));
+        return isOver(tick, parts.config().schedule().answerMillis());
     }
 
     boolean higherTiersAreOver(long tick) {
-        return hasCome(parts.clock().afterClose(tick, parts.timing().higherTiersMillis()));
+        return isOver(tick, parts.timing().higherTiersMillis());
+    }
+
+    /** Until how long after its close a tick's probes are answered just now. */
+    long answerMillis() {
+        return parts.config().schedule().answerMillis() - limit.soonerMillis();
+    }
+
+    private boolean isOver(long tick, long latestMillis) {
+        return hasCome(parts.clock().afterClose(tick, latestMillis - limit.soonerMillis()));
     }
 
     /** For a pause that began so long after the tick's close. Never on the manual clock. */
@@ -45,9 +64,5 @@ final class Deadlines {
             loop.after(Duration.ofMillis(left), wake);
         }
         return left <= 0;
-    }
-
-    private long searchMillis() {
-        return parts.config().schedule().searchMillis();
     }
 }

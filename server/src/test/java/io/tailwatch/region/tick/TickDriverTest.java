@@ -16,7 +16,9 @@ import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.List;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,23 @@ class TickDriverTest {
         live.cores.platforms.forEach(platform -> platform.jobTimes.clear());
         assertThat(live.certainBy(850)).isEqualTo(QUERIES);
         assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void overloadedRegionsStopInTimeForSlowCopiesAndOnlyWhileThoseAreSlow() {
+        Live live = new Live(3, 1);
+        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.MATCHING, Duration.ofMillis(35)));
+        live.cores.network.delays.put(Topic.RESULT_COPY, Duration.ofMillis(150));
+        long[] onTime = LongStream.range(0, 12).map(_ -> live.certainBy(900)).toArray();
+        for (int ago = 1; ago <= 5; ago++) {
+            long found = live.certainNow(live.tick - 1 - ago);
+            assertThat(onTime[onTime.length - 1 - ago]).isPositive().isEqualTo(found);
+        }
+
+        live.cores.network.delays.clear();
+        long[] later = LongStream.range(0, 12).map(_ -> live.certainBy(900)).toArray();
+        assertThat(Arrays.stream(later, 6, 12).sum())
+                .isGreaterThan(Arrays.stream(onTime, 6, 12).sum());
     }
 
     @Test
