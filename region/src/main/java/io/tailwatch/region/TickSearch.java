@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -305,18 +307,31 @@ public final class TickSearch {
         findings.close();
     }
 
-    /** Closes it, and gives an incomplete result for each query that has none. */
+    /** Closes it, and gives an incomplete result for each query that has none. They are made as they are read, since a crowd of them is not. */
     public List<Result> giveUp() {
         close();
-        BitSet found = findings.indexes();
-        List<Result> missing = new ArrayList<>();
-        for (int index = found.nextClearBit(0); index < ranks.length; index = found.nextClearBit(index + 1)) {
-            if (ranks[index] != Survey.SKIPPED) {
-                queries[index].missed();
-                missing.add(Result.incomplete(queries[index].id, here.tick));
+        int[] missing = missing().toArray();
+        return new AbstractList<>() {
+            @Override
+            public Result get(int place) {
+                return Result.incomplete(queries[missing[place]].id, here.tick);
             }
-        }
-        return missing;
+
+            @Override
+            public int size() {
+                return missing.length;
+            }
+        };
+    }
+
+    /** Once it is given up, for the next tick's ranks. */
+    public void noteMissed() {
+        missing().forEach(index -> queries[index].missed());
+    }
+
+    private IntStream missing() {
+        BitSet found = findings.indexes();
+        return IntStream.range(0, ranks.length).filter(index -> ranks[index] != Survey.SKIPPED && !found.get(index));
     }
 
     private Runnable step(Runnable job) {

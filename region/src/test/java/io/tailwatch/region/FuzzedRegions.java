@@ -244,6 +244,7 @@ final class FuzzedRegions {
         }
         search.takeNotices().forEach((other, notices) -> regions.get(other).notice(fleet.tick, notices));
         List<Result> results = new ArrayList<>(search.giveUp());
+        search.noteMissed();
         results.addAll(search.results());
         return results;
     }

@@ -141,6 +141,7 @@ final class SteppedCluster {
             });
             Stream.concat(search.giveUp().stream(), search.results().stream())
                     .forEach(result -> results.merge(result.query(), result, this::ofTwoOwners));
+            search.noteMissed();
         }
         return results;
     }

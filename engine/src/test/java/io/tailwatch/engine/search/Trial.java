@@ -41,6 +41,7 @@ final class Trial {
     private final SplittableRandom random;
     private final List<Watched> watched = new ArrayList<>();
     private int checked;
+    private boolean alwaysHurried;
 
     Trial(RoadIndex roads, int window, long[] riders, long seed) {
         this(roads, window, riders, seed, false);
@@ -63,6 +64,12 @@ final class Trial {
                 regions.engine(0).watch(query.k(), leftOut), regions.engine(1).watch(query.k(), leftOut)
             }));
         }
+    }
+
+    /** As under a lasting overload. */
+    Trial withNoPause() {
+        alwaysHurried = true;
+        return this;
     }
 
     void run(int ticks, LongFunction<PositionBatch> positions) {
@@ -91,7 +98,7 @@ final class Trial {
             int patience = random.nextInt(5) == 0 ? random.nextInt(4) : Integer.MAX_VALUE;
             AtomicInteger asked = new AtomicInteger();
             if (random.nextInt(8) > 0) {
-                regions.engine(region).plan(Workers.INLINE, () -> asked.getAndIncrement() >= patience);
+                regions.engine(region).plan(Workers.INLINE, () -> alwaysHurried || asked.getAndIncrement() >= patience);
             }
         }
     }

@@ -4,7 +4,6 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.Liveness;
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -47,8 +46,7 @@ final class SearchLimit {
         if (measured.size() > TICKS) {
             measured.remove();
         }
-        long own = Math.clamp(
-                median(measured.stream().mapToLong(Long::longValue)), 0, schedule.tickMillis() / 3);
+        long own = Math.clamp(median(measured.stream().mapToLong(Long::longValue)), 0, schedule.tickMillis() / 3);
         if (own != told) {
             told = own;
             liveness.gossip(SUBJECT, new ByteWriter(2).unsigned(own).toArray());
