@@ -72,6 +72,14 @@ public final class ThreadPlatform implements Platform {
                 + pool(Priority.MATCHING).wantedNanos();
     }
 
+    /** Whether the workers above the background have fewer tasks now than there are cores. */
+    public boolean hasIdleCore() {
+        return pool(Priority.SAVING).unfinishedTasks()
+                        + pool(Priority.LIVE).unfinishedTasks()
+                        + pool(Priority.MATCHING).unfinishedTasks()
+                < width(Priority.MATCHING);
+    }
+
     @Override
     public long processCpuNanos() {
         return SYSTEM.getProcessCpuTime();

@@ -69,6 +69,10 @@ final class ThreadPool implements Executor {
         return countTasks(0);
     }
 
+    synchronized int unfinishedTasks() {
+        return unfinishedTasks;
+    }
+
     private synchronized long countTasks(int change) {
         long now = System.nanoTime();
         wantedNanos += (now - countedAt) * Math.min(unfinishedTasks, size);

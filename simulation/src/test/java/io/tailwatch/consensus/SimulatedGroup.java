@@ -545,6 +545,13 @@ final class SimulatedGroup {
 
     private void claim() {
         reign.claim = new LeaderDirectory.Claim(
-                number, reign.term, reign.server.id(), voters(), reign.moves.ready(), reign.moves.joining(), false);
+                number,
+                reign.term,
+                reign.server.id(),
+                voters(),
+                reign.moves.ready(),
+                reign.moves.joining(),
+                reign.moves.copyingTo(),
+                false);
     }
 }

@@ -3,7 +3,7 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.CatchUpLimit;
+import io.tailwatch.consensus.repair.CopyQueue;
 import io.tailwatch.consensus.repair.Moves;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.world.Jvm;
@@ -36,7 +36,6 @@ final class SimulatedGroups implements HostedGroups {
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     private final Runs runs;
-    private final CatchUpLimit catchUpLimit = new CatchUpLimit();
 
     /** The groups whose messages it answers. */
     private final Set<Integer> hosted = new TreeSet<>();
@@ -252,7 +251,7 @@ final class SimulatedGroups implements HostedGroups {
                 liveness,
                 directory,
                 placement,
-                catchUpLimit,
+                new CopyQueue(directory, placement, Duration.ofMillis((long) consensus.steadyMillis / 10)),
                 consensus.config.schedule(),
                 Duration.ofMillis((long) consensus.steadyMillis),
                 jvm.world.millis());

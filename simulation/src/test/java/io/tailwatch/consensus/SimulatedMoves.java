@@ -33,6 +33,10 @@ final class SimulatedMoves implements Moves.Leader {
         return moves.joining();
     }
 
+    List<Integer> copyingTo() {
+        return moves.copyingTo();
+    }
+
     List<Integer> ready() {
         return moves.ready(this, voters());
     }

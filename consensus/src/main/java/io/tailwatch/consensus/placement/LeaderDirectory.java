@@ -30,6 +30,7 @@ public final class LeaderDirectory {
      *
      * @param ready the voters that have caught up
      * @param joining the server catching up to become a voter, if any
+     * @param copyingTo the servers that are being sent a new replica, or wait their turn for one
      * @param stalled the leader has long been unable to commit
      */
     public record Claim(
@@ -39,6 +40,7 @@ public final class LeaderDirectory {
             List<Integer> voters,
             List<Integer> ready,
             List<Integer> joining,
+            List<Integer> copyingTo,
             boolean stalled) {}
 
     private record Heard(Claim claim, boolean current) {}
@@ -198,10 +200,12 @@ public final class LeaderDirectory {
                 .count();
     }
 
-    public long joining(int server) {
-        return kept.current().stream()
-                .filter(group -> leader(group).isPresent() && isJoining(group, server))
-                .count();
+    /** Those of the leaders that are up. */
+    public List<Claim> claims() {
+        return groups.values().stream()
+                .map(Heard::claim)
+                .filter(claim -> leader(claim.group()).isPresent())
+                .toList();
     }
 
     /** See {@link HostedGroups#holdsReplicas}. */

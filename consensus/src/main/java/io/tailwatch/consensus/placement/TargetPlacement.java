@@ -205,11 +205,16 @@ public final class TargetPlacement {
         return voters.size() % 2 == 0 && voters.size() < of(group).size();
     }
 
+    /** Whether it may have come back just now from an absence that cost it its voter slots. */
+    public boolean isReturning(int server) {
+        return returning.contains(server);
+    }
+
     /** The server that is to have that voter slot at once, since it has just come back. */
     public Optional<Integer> returningTo(int group, List<Integer> voters, Predicate<Integer> answers) {
         return of(group).stream()
                 .filter(server -> hasFreeVoterSlot(group, voters) && !voters.contains(server))
-                .filter(server -> returning.contains(server) && answers.test(server))
+                .filter(server -> isReturning(server) && answers.test(server))
                 .findFirst();
     }
 

@@ -5,6 +5,8 @@ import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.ratis.Pipeline.Append;
+import io.tailwatch.consensus.repair.CatchUpPace;
+import io.tailwatch.consensus.repair.SpareTime;
 import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +39,15 @@ import org.slf4j.LoggerFactory;
  * because Ratis's own snapshot install wedges replicas.
  */
 final class Appender extends LogAppenderBase {
+    /** What the leader knows of all its followers. */
+    interface Followers {
+        /** Whether the voters that keep up are a majority without that one. */
+        boolean commitWithout(int follower);
+
+        /** See {@link CatchUpPace}. */
+        long joinersDeadlineMillis();
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
 
     /** Heartbeats only keep Ratis's timers quiet. The failure detector notices a lost leader. */
@@ -49,19 +60,20 @@ final class Appender extends LogAppenderBase {
     /** A server that is up may take this long to install a snapshot or take an entry, before its joining is given up. */
     private static final int JOINER_PATIENCE_MILLIS = 15_000;
 
-    /** A replica that is only moving house catches up slowly, so that it makes no tick late. */
-    private static final int MOVE_BYTES_PER_MILLI = 32_000;
+    private static final int SPARE_TIME_POLL_MILLIS = 10;
 
     private final LocalServer local;
     private final int group;
     private final int follower;
     private final HostedMachine machine;
+    private final Followers others;
     private final Executor thread;
 
     /** Whoever sets this may send, and owns the fields that are not volatile until the last round trip has ended. */
     private final AtomicBoolean busy = new AtomicBoolean(true);
 
     private final Pipeline pipeline = new Pipeline(BATCH_BYTES);
+    private final CatchUpPace pace = new CatchUpPace();
     private boolean probing;
     private long goal;
     private long goalSetAt = LocalServer.millis();
@@ -80,12 +92,14 @@ final class Appender extends LogAppenderBase {
             FollowerInfo info,
             LocalServer local,
             int group,
-            HostedMachine machine) {
+            HostedMachine machine,
+            Followers others) {
         super(division, state, info);
         this.local = local;
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
+        this.others = others;
         thread = OwnThread.named("feed-" + group + "-" + follower);
         this.goal = division.getRaftLog().getLastCommittedIndex();
     }
@@ -191,7 +205,41 @@ final class Appender extends LogAppenderBase {
     }
 
     private void send() {
-        await(this::roundTrip);
+        await(() -> probing || group == Groups.CONTROL ? roundTrip() : roundTripInTurn());
+    }
+
+    private CompletableFuture<Integer> roundTripInTurn() {
+        long lag = getRaftLog().getLastCommittedIndex() + 1 - getFollower().getNextIndex();
+        long within = isJoining() ? others.joinersDeadlineMillis() : CatchUpPace.RETURN_MILLIS;
+        CatchUpPace.Turn turn = pace.turn(lag, within, LocalServer.millis());
+        if (lag <= CatchUpPace.NEAR_ENTRIES || !others.commitWithout(follower)) {
+            return roundTrip();
+        }
+        if (turn == CatchUpPace.Turn.NOW) {
+            return sendBacklog();
+        }
+        if (turn == CatchUpPace.Turn.NOT_YET || !local.spareTime().isNow(LocalServer.millis())) {
+            return CompletableFuture.completedFuture(SPARE_TIME_POLL_MILLIS);
+        }
+        return call(local.messenger().send(follower, Messenger.Kind.SPARE_TIME, group, new byte[0]))
+                .thenCompose(reply -> reply.length > 0 && isRunning()
+                        ? sendBacklog()
+                        : CompletableFuture.completedFuture(2 * SPARE_TIME_POLL_MILLIS));
+    }
+
+    private CompletableFuture<Integer> sendBacklog() {
+        TermIndex previous = getPrevious(getFollower().getNextIndex());
+        if (previous == null) {
+            return roundTrip();
+        }
+        long beganAt = LocalServer.millis();
+        Append sent = appendAfter(previous, true);
+        local.spareTime().charge(sent.bytes(), beganAt);
+        return outcome(sent).thenApply(pause -> {
+            long now = LocalServer.millis();
+            pace.noteBatch(now - beganAt - local.liveness().roundTripMillis(follower), now);
+            return pause;
+        });
     }
 
     /** The step gives the milliseconds to wait before the next. */
@@ -224,7 +272,7 @@ final class Appender extends LogAppenderBase {
             // A snapshot is large, so it goes only to a server that answers.
             return append(List.of(), null).thenCompose(bytes -> bytes.length > 0 ? sendSnapshot() : retry());
         }
-        Append sent = appendAfter(previous);
+        Append sent = appendAfter(previous, false);
         // A short round trip is mostly the follower's write, which the next append waits for in any case.
         if (!probing && !isJoining() && local.liveness().isDistant(follower)) {
             pipeline.add(sent);
@@ -238,17 +286,20 @@ final class Appender extends LogAppenderBase {
         if (newest != null && isRunning() && hasNewsAfter(newest)) {
             TermIndex previous = getPrevious(newest.end());
             if (previous != null) {
-                pipeline.add(appendAfter(previous));
+                pipeline.add(appendAfter(previous, false));
             }
         }
     }
 
-    private Append appendAfter(TermIndex previous) {
+    private Append appendAfter(TermIndex previous, boolean isBacklog) {
         long from = previous.getIndex() + 1;
         List<LogEntryProto> batch = probing ? List.of() : batch(from);
         int bytes = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
         long committed = getRaftLog().getLastCommittedIndex();
-        return new Append(from, from + batch.size(), bytes, committed, append(batch, previous));
+        CompletableFuture<byte[]> reply = isBacklog
+                ? call(local.messenger().sendBacklog(follower, group, request(batch, previous)))
+                : append(batch, previous);
+        return new Append(from, from + batch.size(), bytes, committed, reply);
     }
 
     private CompletableFuture<Integer> outcome(Append sent) {
@@ -280,7 +331,7 @@ final class Appender extends LogAppenderBase {
             if (isJoining() && reply.usable() >= 0) {
                 allowVote();
             }
-            return CompletableFuture.completedFuture(isJoining() ? sent.bytes() / MOVE_BYTES_PER_MILLI : 0);
+            return CompletableFuture.completedFuture(isJoining() ? sent.bytes() / SpareTime.BYTES_PER_MILLI : 0);
         });
     }
 
@@ -311,15 +362,17 @@ final class Appender extends LogAppenderBase {
     }
 
     private CompletableFuture<byte[]> append(List<LogEntryProto> batch, @Nullable TermIndex previous) {
+        return call(local.messenger().send(follower, Messenger.Kind.APPEND, group, request(batch, previous)));
+    }
+
+    private AppendEntriesRequestProto request(List<LogEntryProto> batch, @Nullable TermIndex previous) {
         sentAt = LocalServer.millis();
         // Ratis would cap the commit index at the batch's end, which hides from a follower that it is behind.
         long committed = getRaftLog().getLastCommittedIndex();
-        AppendEntriesRequestProto request =
-                getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, 0).toBuilder()
-                        .setLeaderCommit(committed)
-                        .clearCommitInfos()
-                        .build();
-        return call(local.messenger().send(follower, Messenger.Kind.APPEND, group, request));
+        return getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, 0).toBuilder()
+                .setLeaderCommit(committed)
+                .clearCommitInfos()
+                .build();
     }
 
     /** Takes the reply off the network thread. */
@@ -331,6 +384,7 @@ final class Appender extends LogAppenderBase {
         Snapshot snapshot = machine.snapshot();
         // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
         resumeAt(snapshot.at().getIndex() + 1);
+        pace.restart();
         sendingSnapshot = true;
         DiskRecord disk = local.diskRecord();
         byte[] request = snapshot.encodeAfter(new Snapshot.Preface(local.self(), disk.counter(), disk.restarts(group)));

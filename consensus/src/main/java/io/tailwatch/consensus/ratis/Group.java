@@ -7,7 +7,7 @@ import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.proof.ReplicaStatus;
-import io.tailwatch.consensus.repair.CatchUpLimit;
+import io.tailwatch.consensus.repair.CopyQueue;
 import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
@@ -74,7 +74,7 @@ final class Group {
             Takeover takeover,
             LeaderDirectory directory,
             TargetPlacement placement,
-            CatchUpLimit catchUpLimit,
+            CopyQueue copies,
             ScheduledExecutorService timer) {
         this.timer = timer;
         this.local = local;
@@ -88,7 +88,7 @@ final class Group {
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
         fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures);
         election = new LeaderElection(local, number, keeper, this::submit, failures, () -> placement.of(number));
-        mover = new ReplicaMover(local, number, placement, directory, catchUpLimit, this::submit, this::poke);
+        mover = new ReplicaMover(local, number, placement, directory, copies, this::submit, this::poke);
     }
 
     ReplicaKeeper keeper() {

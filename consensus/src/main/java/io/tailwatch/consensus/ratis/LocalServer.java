@@ -1,6 +1,7 @@
 package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.disk.DiskRecord;
+import io.tailwatch.consensus.repair.SpareTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Liveness;
@@ -18,6 +19,7 @@ record LocalServer(
         Founding founding,
         DivergenceCheck divergenceCheck,
         Tuning tuning,
+        SpareTime spareTime,
         Runnable onLeadChange) {
     static long millis() {
         return System.nanoTime() / 1_000_000;

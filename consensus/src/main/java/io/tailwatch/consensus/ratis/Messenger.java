@@ -33,7 +33,8 @@ final class Messenger {
         CAMPAIGN(Topic.REPLICAS, 1_000),
         GIVE_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000),
         FETCH_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000),
-        ROLL_CALL(Topic.REPLICAS, 1_000);
+        ROLL_CALL(Topic.REPLICAS, 1_000),
+        SPARE_TIME(Topic.REPLICAS, 150);
 
         private final Topic topic;
         private final Duration timeout;
@@ -96,13 +97,19 @@ final class Messenger {
     }
 
     CompletableFuture<byte[]> send(int server, Kind kind, int group, MessageLite message) {
-        return call(server, kind, group, serialize(HEADER, message));
+        return call(server, kind, kind.topic, group, serialize(HEADER, message));
+    }
+
+    /** An append of old entries, which must not hold up saves and new ones on their link. */
+    CompletableFuture<byte[]> sendBacklog(int server, int group, MessageLite append) {
+        return call(server, Kind.APPEND, Topic.REPLICA_SEEDS, group, serialize(HEADER, append));
     }
 
     CompletableFuture<byte[]> send(int server, Kind kind, int group, byte[] body) {
         return call(
                 server,
                 kind,
+                kind.topic,
                 group,
                 ByteBuffer.allocate(HEADER + body.length).put(HEADER, body).array());
     }
@@ -132,7 +139,7 @@ final class Messenger {
         return CompletableFuture.allOf(calls).handle((_, _) -> answers);
     }
 
-    private CompletableFuture<byte[]> call(int server, Kind kind, int group, byte[] request) {
+    private CompletableFuture<byte[]> call(int server, Kind kind, Topic topic, int group, byte[] request) {
         boolean mayLead = liveness.hasMajority()
                 || (liveness.standsAside(peers.self()) && asideRule.allows(kind == Kind.APPEND, group, server));
         if ((kind == Kind.APPEND || kind == Kind.VOTE) && !mayLead) {
@@ -141,6 +148,6 @@ final class Messenger {
         ByteBuffer.wrap(request).put((byte) Arrays.binarySearch(KINDS, kind)).putInt(group);
         // Or a distant server's answers would all come too late.
         Duration timeout = kind.timeout.plusMillis(2 * liveness.roundTripMillis(server));
-        return peers.call(server, kind.topic, request, timeout);
+        return peers.call(server, topic, request, timeout);
     }
 }

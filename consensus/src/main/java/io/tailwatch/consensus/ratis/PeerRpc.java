@@ -37,6 +37,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final Predicate<RequestVoteRequestProto> mayAskForVote;
+    private final Appender.Followers followers;
     private final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
     private final AtomicLong votesAsked = new AtomicLong();
 
@@ -45,7 +46,9 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
             int group,
             ReplicaFolder folder,
             HostedMachine machine,
-            Predicate<RequestVoteRequestProto> mayAskForVote) {
+            Predicate<RequestVoteRequestProto> mayAskForVote,
+            Appender.Followers followers) {
+        this.followers = followers;
         this.local = local;
         this.group = group;
         this.folder = folder;
@@ -88,7 +91,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
         JointOpening.arrange(division, state);
-        Appender appender = new Appender(division, state, follower, local, group, machine);
+        Appender appender = new Appender(division, state, follower, local, group, machine, followers);
         appenders.put(RatisNames.server(follower.getId()), appender);
         return appender;
     }

@@ -17,7 +17,8 @@ import io.tailwatch.consensus.placement.KeptGroups;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.CatchUpLimit;
+import io.tailwatch.consensus.repair.CopyQueue;
+import io.tailwatch.consensus.repair.SpareTime;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
@@ -50,6 +51,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +80,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final Path folder;
     private final Set<Integer> foundAtStart;
     private final Runs runs;
-    private final CatchUpLimit catchUpLimit = new CatchUpLimit();
+    private final CopyQueue copies;
     private final Founder founder;
     private final DiskCheck diskCheck;
     private final LeaderDirectory directory;
@@ -105,6 +107,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
      * @param configFolder where the {@link FoundingRecord} is
      * @param network was started with {@link #foundingIn} the data folder
      * @param lostStamp from {@link DataStamp#require}
+     * @param hasIdleCore whether the tick's work leaves a core to replicas that catch up, at this moment
      * @throws BadInputException if the folder belongs to another server or cluster, or has a newer format
      */
     public RatisGroups(
@@ -112,13 +115,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
             Path dataDir,
             Path configFolder,
             Network network,
-            Optional<DataStamp.Lost> lostStamp) {
-        this(config, dataDir, configFolder, network, network, lostStamp, Tuning.DEFAULT);
+            Optional<DataStamp.Lost> lostStamp,
+            BooleanSupplier hasIdleCore) {
+        this(config, dataDir, configFolder, network, network, lostStamp, hasIdleCore, Tuning.DEFAULT);
     }
 
     /** For a folder that needs no stamp. */
     public RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Network network) {
-        this(config, dataDir, configFolder, network, Optional.empty());
+        this(config, dataDir, configFolder, network, Optional.empty(), () -> true);
     }
 
     RatisGroups(
@@ -128,6 +132,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
             Peers peers,
             Network network,
             Optional<DataStamp.Lost> lostStamp,
+            BooleanSupplier hasIdleCore,
             Tuning tuning) {
         if (config.shards() > MAX_SHARDS) {
             throw new BadInputException("a cluster has at most " + MAX_SHARDS + " shards, not " + config.shards());
@@ -154,6 +159,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     network.founding(),
                     network.divergenceCheck(),
                     tuning,
+                    new SpareTime(config.schedule(), liveness::nowMillis, hasIdleCore),
                     this::pokeSoon);
             foundAtStart = ReplicaFolder.groupsIn(folder);
         } catch (IOException e) {
@@ -165,6 +171,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         founder = new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir, config.foundingTime());
         diskCheck = new DiskCheck(local, founder, folders, lostStamp);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
+        copies = new CopyQueue(directory, placement, tuning.notice());
     }
 
     /** The founding that the replicas in a data folder come from, if it has any. */
@@ -191,7 +198,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         Stream.concat(directory.kept().current().stream(), foundAtStart.stream())
                 .forEach(number -> groups.computeIfAbsent(number, this::newGroup));
         peers.serve(Topic.REPLICAS, this::handle);
-        peers.serve(Topic.REPLICA_SEEDS, this::handle);
+        peers.serve(Topic.REPLICA_SEEDS, (caller, request) -> {
+            local.spareTime().charge(request.length, LocalServer.millis());
+            return handle(caller, request);
+        });
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         local.liveness().onVerdict(this::pokeSoon);
         local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
@@ -450,7 +460,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private Group newGroup(int number) {
         var takeover = new Takeover(number, local.liveness(), directory);
         var keeper = new ReplicaKeeper(local, number, folderOf(number), takeover, Objects.requireNonNull(newMachine));
-        return new Group(local, number, keeper, takeover, directory, placement, catchUpLimit, poker);
+        return new Group(local, number, keeper, takeover, directory, placement, copies, poker);
     }
 
     /** A group is made once in a run, and is begun before any request can reach it. */
@@ -501,6 +511,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private CompletableFuture<byte[]> handle(int caller, byte[] request) {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
             return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
+        }
+        if (Messenger.kind(request) == Messenger.Kind.SPARE_TIME) {
+            return CompletableFuture.completedFuture(
+                    local.spareTime().isNow(LocalServer.millis()) ? new byte[1] : Messenger.REFUSED);
         }
         // A retired server may run on from an old disk, in later terms. It may only ask, and not a server that is
         // alone.

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.disk.LogTail;
+import io.tailwatch.consensus.repair.CatchUpPace;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class RatisSettings {
                         Map.entry("leaderelection.leader.step-down.wait-time", "1s"),
                         // By default a pause of 60 s closes the server.
                         Map.entry("close.threshold", "3650d"),
-                        Map.entry("staging.catchup.gap", 32),
+                        Map.entry("staging.catchup.gap", CatchUpPace.NEAR_ENTRIES),
                         Map.entry("staging.timeout", "5s"),
                         Map.entry("write.byte-limit", "32MB"),
                         // Proposals are never retried under the same id.

@@ -5,6 +5,7 @@ import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.disk.VoteFile;
 import io.tailwatch.consensus.repair.Moves;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -39,7 +40,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
 /** One running replica. It has a Ratis server to itself, so it opens, fails and closes without touching the others. */
-final class Replica implements Moves.Leader, AutoCloseable {
+final class Replica implements Moves.Leader, Appender.Followers, AutoCloseable {
     private static final int TRANSFER_TIMEOUT_MILLIS = 300;
     private static final int CLOSE_MILLIS = 5_000;
     private static final int MAX_PURGE_DELAY_MILLIS = 120_000;
@@ -49,6 +50,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
     private record Write(long index, long sinceMillis) {}
 
     private final RaftGroupId groupId;
+    private final Liveness liveness;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final PeerRpc rpc;
@@ -64,6 +66,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
     private long purgedFreelyAt = LocalServer.millis();
     private boolean closed;
     private boolean electionsPaused;
+    private volatile long joinersDeadlineMillis;
 
     /** One write is timed at a time. */
     private volatile Write timed = new Write(-1, 0);
@@ -80,7 +83,8 @@ final class Replica implements Moves.Leader, AutoCloseable {
         this.folder = folder;
         this.machine = machine;
         Snapshot snapshot = machine.snapshot();
-        rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
+        rpc = new PeerRpc(local, group, folder, machine, mayAskForVote, this);
+        liveness = local.liveness();
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);
         server = RaftServer.newBuilder()
@@ -292,6 +296,22 @@ final class Replica implements Moves.Leader, AutoCloseable {
     @Override
     public long keptUpMillis(int follower) {
         return rpc.keptUpMillis(follower);
+    }
+
+    @Override
+    public boolean commitWithout(int follower) {
+        int self = RatisNames.server(server.getId());
+        return isMajority(
+                voter -> voter == self || (voter != follower && keptUpMillis(voter) >= 0 && liveness.isUp(voter)));
+    }
+
+    @Override
+    public long joinersDeadlineMillis() {
+        return joinersDeadlineMillis;
+    }
+
+    void catchUpJoinersWithin(long millis) {
+        joinersDeadlineMillis = millis;
     }
 
     Optional<Throwable> failure() {

@@ -3,7 +3,8 @@ package io.tailwatch.consensus.ratis;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.CatchUpLimit;
+import io.tailwatch.consensus.repair.CatchUpPace;
+import io.tailwatch.consensus.repair.CopyQueue;
 import io.tailwatch.consensus.repair.Moves;
 import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.runtime.Futures;
@@ -39,7 +40,7 @@ final class ReplicaMover {
             int group,
             TargetPlacement placement,
             LeaderDirectory directory,
-            CatchUpLimit catchUpLimit,
+            CopyQueue copies,
             Executor thread,
             Runnable tendSoon) {
         this.local = local;
@@ -52,7 +53,7 @@ final class ReplicaMover {
                 local.liveness(),
                 directory,
                 placement,
-                catchUpLimit,
+                copies,
                 local.config().schedule(),
                 local.tuning().steadyAfter(),
                 LocalServer.millis());
@@ -75,6 +76,7 @@ final class ReplicaMover {
                 voters,
                 moves.ready(leader, voters),
                 moves.joining(),
+                moves.copyingTo(),
                 leader.isStalled());
     }
 
@@ -92,7 +94,11 @@ final class ReplicaMover {
             return;
         }
         switch (step.get()) {
-            case Moves.Step.CatchUp(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
+            case Moves.Step.CatchUp(List<Integer> voters) -> {
+                replica.catchUpJoinersWithin(
+                        moves.copyingTo().isEmpty() ? CatchUpPace.RETURN_MILLIS : CatchUpPace.COPY_MILLIS);
+                begin(() -> replica.setVoters(voters));
+            }
             case Moves.Step.Readmit(List<Integer> voters) -> begin(() -> replica.setVotersAtOnce(voters));
             case Moves.Step.Drop(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
             case Moves.Step.HandOver(OptionalInt successor) -> begin(() -> replica.handOver(successor));

@@ -22,4 +22,9 @@ record Tuning(
             Duration.ofSeconds(25),
             Duration.ofSeconds(1),
             Duration.ofSeconds(5));
+
+    /** How long leaders take to hear of the copies that the others want. */
+    Duration notice() {
+        return steadyAfter.dividedBy(10);
+    }
 }

@@ -123,7 +123,8 @@ class LeaderDirectoryTest {
             ClusterConfig cluster, LeaderDirectory own, int self, List<Integer> voters, List<Integer> caughtUp) {
         directoryOf(0)
                 .refresh(IntStream.rangeClosed(0, cluster.shards())
-                        .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, caughtUp, List.of(), false))
+                        .mapToObj(group ->
+                                new LeaderDirectory.Claim(group, 5, 0, voters, caughtUp, List.of(), List.of(), false))
                         .toList());
         own.refresh(List.of());
         var liveness = new Healthy(cluster.members(), self, board);
@@ -134,7 +135,7 @@ class LeaderDirectoryTest {
     void aLeaderThatHasRestartedLeadsNothingBeforeItSaysSo() {
         LeaderDirectory observer = directoryOf(2);
         List<Integer> all = List.of(0, 1, 2);
-        directoryOf(0).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, 0, all, all, List.of(), false)));
+        directoryOf(0).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, 0, all, all, List.of(), List.of(), false)));
         observer.refresh(List.of());
         assertThat(observer.leader(GROUP)).hasValue(0);
 
@@ -150,7 +151,8 @@ class LeaderDirectoryTest {
         List<Integer> all = List.of(0, 1, 2);
         for (int server = 0; server < 2; server++) {
             directoryOf(server)
-                    .refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of(), false)));
+                    .refresh(List.of(
+                            new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of(), List.of(), false)));
             observer.refresh(List.of());
         }
         directoryOf(1 - leader).refresh(List.of());

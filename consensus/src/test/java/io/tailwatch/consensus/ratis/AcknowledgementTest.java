@@ -12,6 +12,7 @@ import io.tailwatch.consensus.disk.VoteFile;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.Fence;
+import io.tailwatch.consensus.repair.SpareTime;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.Syncs;
 import io.tailwatch.transport.ClusterConfig;
@@ -78,6 +79,7 @@ class AcknowledgementTest {
                 new Founding(null),
                 new DivergenceCheck(),
                 tuning,
+                new SpareTime(config.schedule(), () -> 0, () -> true),
                 () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
@@ -225,7 +227,7 @@ class AcknowledgementTest {
                 .as("for another")
                 .contains(log);
 
-        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true);
+        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true, replica());
         var own = candidacy.setServerRequest(address(SELF, 2)).build();
         assertThat(Syncs.during(() -> assertThatIOException().isThrownBy(() -> rpc.requestVote(own))))
                 .as("for itself")
@@ -350,7 +352,7 @@ class AcknowledgementTest {
 
     @Test
     void aHandoverThatIsRefusedAtOnceIsAnsweredSoThatRatisTimesItOut() {
-        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true);
+        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true, replica());
         var request = StartLeaderElectionRequestProto.newBuilder().setServerRequest(address(SELF, 2));
 
         assertThat(rpc.startLeaderElection(request.build()).getServerReply().getSuccess())

@@ -37,6 +37,7 @@ class MovesTest {
     private static final class Led implements Moves.Leader {
         final SetLiveness liveness;
         final TargetPlacement placement;
+        final LeaderDirectory directory;
         final Moves moves;
         final Set<Integer> sick = new HashSet<>();
         final Set<Integer> behind = new HashSet<>();
@@ -46,10 +47,23 @@ class MovesTest {
         Led(ClusterConfig config) {
             liveness = new SetLiveness(config.members());
             placement = new TargetPlacement(config, liveness, Duration.ofSeconds(24));
-            var directory = new LeaderDirectory(config, liveness);
+            directory = new LeaderDirectory(config, liveness);
             moves = new Moves(
-                    0, GROUP, liveness, directory, placement, new CatchUpLimit(), config.schedule(), Duration.ZERO, 0);
+                    0,
+                    GROUP,
+                    liveness,
+                    directory,
+                    placement,
+                    new CopyQueue(directory, placement, Duration.ZERO),
+                    config.schedule(),
+                    Duration.ZERO,
+                    0);
             placement.refresh(0);
+        }
+
+        void hear(LeaderDirectory.Claim claim) {
+            liveness.speaker = claim.leader();
+            directory.refresh(List.of(claim));
         }
 
         Optional<Step> tend(long now) {
@@ -191,6 +205,52 @@ class MovesTest {
         assertThat(led.tend(31_000)).isEmpty();
         DiskRoom.SHORT.announce(led.liveness);
         assertThat(led.tend(32_000)).contains(new Step.GiveUpCatchUp());
+    }
+
+    @Test
+    void aCopyToAStandInIsGivenUpForAServerThatIsBackWithItsFiles() {
+        for (Answer answer : List.of(Answer.IN_DOUBT, Answer.NO_FILES)) {
+            Led led = new Led(FIVE);
+            List<Integer> places = led.placement.of(GROUP);
+            int absent = places.getLast();
+            led.voters = places.stream().filter(server -> server != absent).toList();
+            IntStream.range(0, 5).forEach(server -> led.answers.put(server, Answer.NO_FILES));
+            led.liveness.down.add(absent);
+            assertThat(led.tend(30_000)).containsInstanceOf(Step.CatchUp.class);
+            assertThat(led.moves.copyingTo()).hasSize(1).doesNotContain(absent);
+
+            led.answers.put(absent, answer);
+            led.liveness.down.clear();
+            if (answer == Answer.NO_FILES) {
+                assertThat(led.tend(40_000)).isEmpty();
+            } else {
+                assertThat(led.tend(40_000)).contains(new Step.GiveUpCatchUp());
+                led.moves.ended(false, 40_000);
+                assertThat(led.tend(41_000)).containsInstanceOf(Step.CatchUp.class);
+                assertThat(led.moves.joining()).containsExactly(absent);
+                assertThat(led.moves.copyingTo()).as("it waits for no copy").isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aCopyWaitsItsTurnAndYieldsToAShardAtMoreRisk() {
+        Led led = inThreeZones(Set.of(1));
+        List<Integer> none = List.of();
+        List<Integer> two = List.of(2, 3);
+        var repair = new LeaderDirectory.Claim(GROUP + 1, 1, 2, two, two, none, List.of(4), false);
+        led.hear(repair);
+        assertThat(led.tend(1_000)).isEmpty();
+        assertThat(led.moves.copyingTo()).containsExactly(4);
+
+        led.hear(new LeaderDirectory.Claim(GROUP + 1, 1, 2, two, two, none, none, false));
+        assertThat(led.tend(1_200)).contains(new Step.CatchUp(List.of(0, 2, 4)));
+        assertThat(led.tend(1_400)).isEmpty();
+
+        led.hear(repair);
+        assertThat(led.tend(1_600)).contains(new Step.GiveUpCatchUp());
+        led.moves.ended(false, 1_600);
+        assertThat(led.moves.copyingTo()).isEmpty();
     }
 
     @Test

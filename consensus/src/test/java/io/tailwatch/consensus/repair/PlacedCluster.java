@@ -124,7 +124,15 @@ final class PlacedCluster {
     private Optional<Step> nextStep(int group, int self, List<Integer> voters) {
         var leader = new Leader(self, voters, liveness);
         var moves = new Moves(
-                self, group, liveness, directory, placement, new CatchUpLimit(), Schedule.MANUAL, Duration.ZERO, now);
+                self,
+                group,
+                liveness,
+                directory,
+                placement,
+                new CopyQueue(directory, placement, Duration.ZERO),
+                Schedule.MANUAL,
+                Duration.ZERO,
+                now);
         moves.toCall(leader, now).stream()
                 .filter(this::isUp)
                 .forEach(server -> moves.rollCall().noteAnswer(server, Answer.SOUND, now));

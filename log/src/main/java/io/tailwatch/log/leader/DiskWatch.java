@@ -49,16 +49,18 @@ public final class DiskWatch {
         return room == DiskRoom.SHORT;
     }
 
-    /** Called from one thread, several times a second, with the bytes in each replica's scratch files. */
-    public void check(LongSummaryStatistics scratchBytes) {
+    /** Called from one thread, several times a second, with the bytes in all scratch files, and those that each replica's will grow to. */
+    public void check(long scratchBytes, LongSummaryStatistics fullScratchBytes) {
         Disk space = disk.get();
-        double taken = REPLICA_BYTES_A_SCRATCH_BYTE * (double) scratchBytes.getSum();
-        double oneMore = REPLICA_BYTES_A_SCRATCH_BYTE * (double) Math.max(0, scratchBytes.getMax());
+        double taken = REPLICA_BYTES_A_SCRATCH_BYTE * (double) scratchBytes;
+        // A young cluster's logs are still growing, and so is a replica that has just come.
+        double withOneMore = REPLICA_BYTES_A_SCRATCH_BYTE
+                * (double) (fullScratchBytes.getSum() + Math.max(0, fullScratchBytes.getMax()));
         long reserve = space.reserve(taken);
         // Recovery needs twice the reserve, so that the state does not flap at the line.
         DiskRoom now = space.free() < (isShort() ? 2 : 1) * reserve
                 ? DiskRoom.SHORT
-                : space.free() < reserve + (long) oneMore ? DiskRoom.TIGHT : DiskRoom.ENOUGH;
+                : space.free() + taken < withOneMore + space.reserve(withOneMore) ? DiskRoom.TIGHT : DiskRoom.ENOUGH;
         if (now != room) {
             room = now;
             now.announce(shards.liveness());

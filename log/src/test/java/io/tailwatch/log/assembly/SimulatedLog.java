@@ -211,6 +211,7 @@ public final class SimulatedLog {
         public final TickClock clock;
         long freeBytes = LogCluster.DISK_BYTES;
         long scratchBytes;
+        long scratchBytesACopy;
 
         /** Added each way to the calls that it makes. */
         long lagMillis;
@@ -258,6 +259,7 @@ public final class SimulatedLog {
                             () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> new Scratch() {
                                 @Override
                                 public @Nullable Copy copy(byte[] bytes) {
+                                    scratchBytes += scratchBytesACopy;
                                     return null;
                                 }
 
