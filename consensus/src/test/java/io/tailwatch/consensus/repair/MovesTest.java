@@ -234,6 +234,15 @@ class MovesTest {
     }
 
     @Test
+    void aMoveThatIsNoLongerWantedIsGivenUp() {
+        Led led = inThreeZones(Set.of(1));
+        assertThat(led.tend(1_000)).contains(new Step.CatchUp(List.of(0, 2, 4)));
+
+        led.placement.place(Set.of(), Set.of());
+        assertThat(led.tend(1_200)).contains(new Step.GiveUpCatchUp());
+    }
+
+    @Test
     void aCopyWaitsItsTurnAndYieldsToAShardAtMoreRisk() {
         Led led = inThreeZones(Set.of(1));
         List<Integer> none = List.of();

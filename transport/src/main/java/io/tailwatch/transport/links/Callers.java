@@ -50,6 +50,7 @@ final class Callers implements Connection.Listener {
     /** A caller that is refused stays connected for a moment, so that it can log the reason. */
     @Override
     public boolean greeted(Connection connection, Hello theirs) {
+        links.to(theirs.server()).ifPresent(Route::notePeerHasCalled);
         if (hello.objectionTo(theirs).isPresent()) {
             return false;
         }

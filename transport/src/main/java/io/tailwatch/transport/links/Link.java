@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +28,12 @@ final class Link implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
     private static final int MAX_OUTSTANDING_CALLS = 16_384;
-    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    private static final long REDIAL_AFTER_OBJECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Links links;
     private final Member peer;
     private final PeerAddress address;
     private final Hello hello;
+    private final Redials redials;
 
     /** All sent if the link is open, and none sent otherwise. */
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
@@ -47,7 +45,6 @@ final class Link implements Connection.Listener {
     private boolean dialling;
     private boolean refused;
     private boolean retired;
-    private long nextDialNanos;
     private long openedNanos;
     private long repliedNanos;
     private long outstandingBytes;
@@ -59,8 +56,8 @@ final class Link implements Connection.Listener {
         this.peer = peer;
         this.address = address;
         this.hello = hello;
-        nextDialNanos = links.nanos();
-        repliedNanos = nextDialNanos - DetectorTimes.LEASE;
+        redials = new Redials(links.nanos());
+        repliedNanos = links.nanos() - DetectorTimes.LEASE;
     }
 
     boolean isOpen() {
@@ -80,8 +77,12 @@ final class Link implements Connection.Listener {
         return refused;
     }
 
+    void notePeerHasCalled() {
+        redials.heard();
+    }
+
     void keepOpen() {
-        if (connection == null && !dialling && !retired && links.nanos() - nextDialNanos >= 0) {
+        if (connection == null && !dialling && !retired && redials.isDue(links.nanos())) {
             SocketAddress target = address.forDialling();
             if (target != null) {
                 dialling = true;
@@ -152,12 +153,12 @@ final class Link implements Connection.Listener {
         if (Failures.isTlsRefusal(cause) && cause.getCause() instanceof SSLException handshake) {
             complain("TLS failed: " + handshake.getMessage());
         }
-        endDial(cause.getMessage());
+        endDial(cause.getMessage(), refused);
     }
 
-    private void endDial(@Nullable String why) {
+    private void endDial(@Nullable String why, boolean portIsClosed) {
         dialling = false;
-        nextDialNanos = Math.max(nextDialNanos, links.nanos() + REDIAL_NANOS);
+        redials.failed(portIsClosed, links.nanos());
         failCalls(new NotSentException("server " + peer.id() + " cannot be reached: " + why));
     }
 
@@ -179,6 +180,7 @@ final class Link implements Connection.Listener {
         links.incarnations.noteReached(peer.id(), incarnation);
         links.detector.connected(peer.id());
         connection = fresh;
+        redials.heard();
         dialling = false;
         lastObjection = "";
         openedNanos = links.nanos();
@@ -187,7 +189,7 @@ final class Link implements Connection.Listener {
     }
 
     private void complain(String objection) {
-        nextDialNanos = links.nanos() + REDIAL_AFTER_OBJECTION_NANOS;
+        redials.objected(links.nanos());
         if (!objection.equals(lastObjection)) {
             lastObjection = objection;
             LOG.error("Refusing server {} at {}:{}: {}", peer.id(), peer.host(), peer.peerPort(), objection);
@@ -199,7 +201,7 @@ final class Link implements Connection.Listener {
     public void closed(Connection closed) {
         links.detector.doubt(peer.id());
         if (connection == null) {
-            endDial("there was no greeting");
+            endDial("there was no greeting", /* portIsClosed= */ false);
             return;
         }
         connection = null;

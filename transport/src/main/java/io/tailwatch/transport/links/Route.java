@@ -132,6 +132,11 @@ final class Route {
         bulk.reopenIfOlderThan(LEASE);
     }
 
+    void notePeerHasCalled() {
+        urgent.notePeerHasCalled();
+        bulk.notePeerHasCalled();
+    }
+
     void retire() {
         urgent.retire();
         bulk.retire();
