@@ -29,7 +29,7 @@ public final class CatchUpPace {
     private long answeredAt;
     private long restMillis;
 
-    /** @param lag the committed entries that the follower lacks */
+    /** For a follower that lacks so many committed entries. */
     public Turn turn(long lag, long withinMillis, long now) {
         if (lag <= NEAR_ENTRIES) {
             restart();

@@ -22,7 +22,7 @@ public final class CopyQueue {
     private final TargetPlacement placement;
     private final Duration notice;
 
-    /** @param notice how long leaders take to hear of each other's wishes */
+    /** Leaders hear of each other's wishes within {@code notice}. */
     public CopyQueue(LeaderDirectory directory, TargetPlacement placement, Duration notice) {
         this.directory = directory;
         this.placement = placement;

@@ -1,20 +1,20 @@
 package io.tailwatch.log.replica;
 
-/** The bytes that a replica's recent ticks have added to the disk, smoothed. One thread notes them, and any may ask. */
+/** The bytes that a replica's recent ticks have added to the disk, smoothed. Thread-safe. */
 final class Growth {
     private static final int SMOOTHED_OVER_TICKS = 8;
 
     private long notedThrough = Long.MIN_VALUE;
-    private volatile long bytesATick;
+    private long bytesATick;
 
-    void note(long throughTick, long addedBytes) {
+    synchronized void note(long throughTick, long addedBytes) {
         if (throughTick > notedThrough) {
             notedThrough = throughTick;
             bytesATick += Math.floorDiv(addedBytes - bytesATick, SMOOTHED_OVER_TICKS);
         }
     }
 
-    long bytesOf(int ticks) {
+    synchronized long bytesOf(int ticks) {
         return bytesATick * ticks;
     }
 }
