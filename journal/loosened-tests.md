@@ -146,3 +146,27 @@ Foundings that took over 30 s were seen only with five or more JVMs on four core
 | `BacklogRehearsalTest` | It went with its class. |
 | `SlowLeadsTest` | Only gained cases. Excusing a second shard more fails one. |
 | `EventsInPiecesTest`, both `TeamsTest` | Only formatted, or gained cases and assertions. |
+
+### The changes for 0.8.0
+
+All were read, and no bug was planted.
+
+| Test | Verdict |
+| --- | --- |
+| `LateCopyTest` | It had lost the expected failure of a late `PUT`, which the README still lists. Restored. The other cases ask the same or more. |
+| `HeapGrowthTest` | The wait for a grown heap had gone from 30 s to 120 s. Restored. The two new cases keep 120 s. |
+| `QueryCopyTest` | The lost case required a file that 0.6.0 could read. Its writer is deleted, since a switch back could leave no owner, and the changelog has the step. The two new cases guard that fix. |
+| `FloodsTest` | The old form was wrong. It required that a new sender's second batch is read during a flood that changes its headers, and the expected failure required that the same bytes are refused. The new form keeps the refusal and the fleet, and requires that a newcomer gets in by the trickle and stays in. |
+| `UnreadRepliesTest` | Same assertions. Each sender now saves a batch first, to pass that guard. |
+| `OrderedChangesTest` | The older start is still refused after an hour, now as `superseded`, and as `too_old` after a day. The old form required a floor for all feeds, which refused other ids' starts. |
+| `ReplicaTimesTest` | The model was wrong to take a fix of another time for a repeat. It still requires one exact outcome. |
+| `LatestPlacesTest` | A clock that is ahead is now taken, by design. The old row stays with a smaller age, and five rows pin the new bounds on both sides. |
+| `FoundedOnceTest` | Its expected failure passes, and requires a refusal to start, which is more than another `history`. Only a folder of 0.4.0 or older could have grown. |
+| `DeadVoterTest`, `TeamRuleTest`, `PivotClustersTest`, `HttpClusterTest` | As the table "Restored" says. `serversThatHangAreNotWaitedOut` moved to `RaceTest`. |
+| `RidesPipelineTest` | Stricter: the records must return, and the task must run. |
+| `ChangesApiTest`, `DeploymentTest` | Same assertions, with times from 2001 on, and with the one more file that `init` writes. |
+| `MemoryAccountTest`, `AbsencesTest`, `StrangersTest`, `PositionFieldsTest`, `RidesUpgradeTest` | Every old case and assertion stays. |
+| `SteppedGateway`, `StubQueries` | They follow the product: a last slice, pages, and ids that stay known. By default a write takes no time, as before. |
+
+The promises were compared with those of 0.7.0 too. Four sentences had gone in a cut for length, and are back: what an `incomplete` result lists, where a stream starts, what orders a change, and what a server does after others' rollback.
+The limit on lateness was no weaker. 0.7.0 judged an event only as its write began, and the page now names both moments.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a change that has been made comes between the reading of a version and the next change, which names it. */
 class LateCopyTest {
@@ -45,6 +46,17 @@ class LateCopyTest {
         log.apply(addition);
 
         assertThat(refusalAfter(addition, log.ending(TICK, ID))).isNull();
+    }
+
+    /** It cannot pass together with {@link #anEndThatWasGivenUpLeavesAQueryThatWasThenConfirmed}. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/queries/late-copy-turns-away-the-next-change.md",
+            withExceptions = AssertionError.class)
+    void norDoesAnAdditionThatNamesNone() {
+        log.addPlain(TICK, FIRST);
+
+        assertThat(refusalAfter(plainAddition(FIRST), log.ending(TICK, ID))).isNull();
     }
 
     @Test

@@ -22,7 +22,7 @@ class HeapGrowthTest {
         public static void main(String[] none) throws IOException, InterruptedException {
             HeapGrowth.follow(new ThreadPlatform(1), () -> true, 0);
             System.gc();
-            System.exit(Resident.reaches(15L * KEPT.length) ? 0 : 1);
+            System.exit(Resident.reaches(15L * KEPT.length, 30) ? 0 : 1);
         }
     }
 
@@ -32,7 +32,7 @@ class HeapGrowthTest {
 
         public static void main(String[] none) throws IOException, InterruptedException {
             HeapGrowth.follow(new ThreadPlatform(1), () -> false, 300 << 20);
-            System.exit(Resident.reaches(300 << 20) ? 0 : 1);
+            System.exit(Resident.reaches(300 << 20, 120) ? 0 : 1);
         }
     }
 
@@ -42,15 +42,15 @@ class HeapGrowthTest {
 
         public static void main(String[] none) throws IOException, InterruptedException {
             HeapGrowth.follow(new ThreadPlatform(1), () -> true, 0);
-            boolean hasMargins = Resident.reaches(Runtime.getRuntime().totalMemory() / 32);
+            boolean hasMargins = Resident.reaches(Runtime.getRuntime().totalMemory() / 32, 120);
             Thread.sleep(2000);
             System.exit(hasMargins && Resident.bytes() < Runtime.getRuntime().totalMemory() / 16 ? 0 : 1);
         }
     }
 
     private static final class Resident {
-        static boolean reaches(long wanted) throws IOException, InterruptedException {
-            for (int look = 0; look < 2400 && bytes() < wanted; look++) {
+        static boolean reaches(long wanted, int seconds) throws IOException, InterruptedException {
+            for (int look = 0; look < 20 * seconds && bytes() < wanted; look++) {
                 Thread.sleep(50);
             }
             return bytes() >= wanted;
