@@ -6,6 +6,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class SharedIds {
     private static final long PERIOD_MILLIS = 10_000;
 
+    private static final int TOLD_A_SECOND = 20;
+
     /** Half of what the cluster tells in a period. */
     static final int LEAST_CONFLICTS = 100;
+
+    static final String TOO_MANY =
+            "so many records have this device and tick that the cluster cannot tell which is saved;"
+                    + " give each device an id of its own";
 
     /** More than the log keeps by default. */
     private static final int TICKS = 256;
@@ -34,7 +43,19 @@ final class SharedIds {
     private final Map<Long, Integer> conflicts = new HashMap<>();
 
     private final Map<Long, Saved> shared = new HashMap<>();
+    private final boolean sendsTimes;
     private long periodBeganMillis;
+
+    SharedIds(boolean sendsTimes) {
+        this.sendsTimes = sendsTimes;
+    }
+
+    /** The ids that have more of a tick's positions than the cluster tells conflicts in a second. */
+    static Set<Long> crowdsAmong(Stream<Position> ofATick) {
+        Map<Long, Long> counts = ofATick.collect(Collectors.groupingBy(Position::vehicle, Collectors.counting()));
+        counts.values().removeIf(count -> count <= TOLD_A_SECOND);
+        return counts.keySet();
+    }
 
     void conflicted(Position position) {
         if (conflicts.merge(position.vehicle(), 1, Integer::sum) == LEAST_CONFLICTS) {
@@ -74,7 +95,7 @@ final class SharedIds {
     }
 
     /** Of all that decides whether the cluster takes it for a repeat. */
-    private static long fingerprint(Position position) {
+    private long fingerprint(Position position) {
         long hash = mix(mix(mix(1, Objects.hashCode(position.name())), position.edge()), position.offsetDm());
         Fix fix = position.coordinates();
         if (fix != null) {
@@ -82,7 +103,7 @@ final class SharedIds {
                 hash = mix(hash, Double.doubleToLongBits(part));
             }
         }
-        return hash;
+        return sendsTimes ? mix(hash, position.millis()) : hash;
     }
 
     private static long mix(long hash, long value) {

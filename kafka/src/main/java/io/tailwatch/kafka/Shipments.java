@@ -19,11 +19,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -59,6 +61,9 @@ final class Shipments {
     /** The cluster has this long to answer for a shared id's position, which may also be invalid. */
     private static final long SHARED_ID_MILLIS = 250;
 
+    /** By then the cluster has told the conflicts that it had saved up, and this task knows whether the id is shared. */
+    private static final long CROWD_WAIT_MILLIS = 10_000;
+
     private static final long LONG_WAIT_MILLIS = 30_000;
 
     enum Origin {
@@ -91,7 +96,7 @@ final class Shipments {
     private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
     private final Outage outage = new Outage("Tailwatch to take positions");
     private final Outage longWait = new Outage("the outcomes of positions that hold back their offsets");
-    private final SharedIds sharedIds = new SharedIds();
+    private final SharedIds sharedIds;
     private final List<Sent> sent = new ArrayList<>();
     private final List<Sent> setAside = new ArrayList<>();
     private long setAsideBefore;
@@ -101,6 +106,7 @@ final class Shipments {
     private boolean inOutage;
     private long timelySurplus;
     private long sharedIdsSettledMillis;
+    private long crowdsSoughtMillis;
 
     /** What the cluster has said since the last sending. */
     private long newestExpiredTick = Long.MIN_VALUE;
@@ -117,6 +123,7 @@ final class Shipments {
         this.holdMillis = holdMillis
                 + (maxAge == null ? 0 : new BatchTime(0, Schedule.WALL, maxAge.toMillis()).mostAheadMillis());
         this.maxAge = maxAge;
+        sharedIds = new SharedIds(maxAge != null);
         this.client = client;
         this.tally = tally;
     }
@@ -223,6 +230,7 @@ final class Shipments {
         }
         setAside.forEach(batch -> batch.settle(nowMillis));
         settleSharedIds(nowMillis);
+        giveUpOnCrowds(nowMillis, lastClosedTick);
         dropSettled();
         if (!inOutage && !setAside.isEmpty() && nowMillis - setAside.get(0).firstSentMillis > LONG_WAIT_MILLIS) {
             Sent oldest = setAside.get(0);
@@ -239,6 +247,33 @@ final class Shipments {
                     .forEach(batch -> batch.drop(position -> settleUnasked(batch.kind.tick, position)));
         }
         sharedIds.forgetQuiet(nowMillis);
+    }
+
+    /** Only the task that saved a shared id's position knows the others' outcomes. Their tick has closed, so nothing more is lost. */
+    private void giveUpOnCrowds(long nowMillis, long lastClosedTick) {
+        if (Math.abs(nowMillis - crowdsSoughtMillis) < CROWD_WAIT_MILLIS / 2) {
+            return;
+        }
+        crowdsSoughtMillis = nowMillis;
+        batches()
+                .filter(batch ->
+                        batch.kind.tick <= lastClosedTick && nowMillis - batch.firstSentMillis >= CROWD_WAIT_MILLIS)
+                .collect(Collectors.groupingBy(batch -> batch.kind.tick))
+                .values()
+                .forEach(this::giveUpOnCrowds);
+    }
+
+    private void giveUpOnCrowds(List<Sent> ofATick) {
+        Set<Long> crowds = SharedIds.crowdsAmong(ofATick.stream().flatMap(batch -> batch.open.stream()));
+        for (Sent batch : ofATick) {
+            batch.drop(position -> {
+                boolean isCrowded = crowds.contains(position.vehicle());
+                if (isCrowded) {
+                    tally.refuse(position.record(), Outcome.UNKNOWN.reason(), SharedIds.TOO_MANY);
+                }
+                return isCrowded;
+            });
+        }
     }
 
     private boolean settleUnasked(long tick, Position position) {

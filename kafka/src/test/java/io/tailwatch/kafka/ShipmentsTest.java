@@ -308,6 +308,46 @@ class ShipmentsTest {
         }
     }
 
+    /** Another task has saved the id's position, and takes the cluster's ration of conflicts. */
+    @Test
+    @Timeout(120)
+    void theRecordsOfAnIdThatIsSharedOverTasksAreGivenUpOnceTheirTickHasClosed() throws Exception {
+        HttpServer server = serve((batch, index) -> Outcome.UNAVAILABLE);
+        Settings settings = settingsFor(server.getAddress().getPort());
+        try (TailwatchClient client = settings.newClient();
+                OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
+            Shipments shipments = new Shipments(client, tally, null);
+            for (int record = 0; record < 21 + 20; record++) {
+                long vehicle = record % 2 == 0 ? 7 : 8;
+                shipments.add(0, new Position(Records.of("{}"), null, vehicle, 0, null, 3, record), Origin.NEW);
+                if (record % 10 == 0) {
+                    shipments.send(Schedule.WALL, 0);
+                }
+            }
+            shipments.settle(9000, 7);
+            shipments.settle(20_000, -1);
+            assertThat(shipments.unsettled()).hasSize(41);
+
+            shipments.settle(30_000, 7);
+            assertThat(tally.of("unknown")).isEqualTo(21);
+            assertThat(shipments.unsettled()).hasSize(20).allMatch(position -> position.vehicle() == 8);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, ACCEPTED", "true, CONFLICT"})
+    void aSharedIdsFixOfAnotherTimeIsNoRepeatIfTimesAreSent(boolean sendsTimes, Outcome outcome) {
+        SharedIds shared = new SharedIds(sendsTimes);
+        var saved = new Position(Records.of("{}"), null, 7, 0, null, 3, 0);
+        IntStream.range(0, SharedIds.LEAST_CONFLICTS).forEach(i -> shared.conflicted(saved));
+        shared.accepted(0, saved);
+
+        assertThat(shared.outcomeOf(0, new Position(Records.of("{}"), null, 7, 1, null, 3, 0)))
+                .isEqualTo(outcome);
+    }
+
     private static Settings settingsFor(int port) {
         return Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + port));
     }
