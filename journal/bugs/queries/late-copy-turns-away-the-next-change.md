@@ -22,7 +22,7 @@ Nothing is lost, and the change succeeds under a new version. A client that take
 It [reaches only one query](../../first-query.md): its id's first, or the one that it names. Once that query has ended, nothing can undo the end. A delayed addition starts a *later* query, which the request would have left standing had the two come in order.
 
 **Fix.** Such a request is noted only if it alters a query, is the first end of its id or feed, or confirms that a query stands. A conflict was noted to shut out the request's own copies, which a note cannot do if they name no version.
-The cost: a program that gives up on an addition under a used id must cancel it with `unchanged_since`. With none it could not have ended that query anyway. The entries of 0.7.0 [replay as they did](upgrade-replayed-a-refused-change.md).
+The cost: a program that gives up on an addition under a used id must cancel it with `unchanged_since`. With none it [could not have ended that query anyway](../../plain-end-and-a-held-start.md). The entries of 0.7.0 [replay as they did](upgrade-replayed-a-refused-change.md).
 
 **Why the first two rows must stay.** Take two clients.
 
@@ -38,4 +38,4 @@ The same holds with a replacement as steps 1 and 3. We chose A's 412, which it s
 
 Only a program that names a version in its ends and none in its `PUT`s can be A. The Java client names one in both. The fault test's client names none in an id's first use, and later its `PUT`s without one get 428, so it cannot be A either. It is unchanged, and still takes any 412 as a breach. A run that fails keeps its folder.
 
-**Test.** `LateCopyTest` has each row, B's history, and the fault test's client among random copies of all that it has sent.
+**Test.** `LateCopyTest` has each row, with the first expected to fail, B's history, and the fault test's client among random copies of all that it has sent.
