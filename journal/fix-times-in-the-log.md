@@ -59,8 +59,7 @@ A new shard takes positions for its first tick before the last old ones are copi
 
 ## What is left
 
-- Times do not cross a new generation of a lost shard, or a switch from 0.7.0. No path crosses the former. After the latter, a vehicle's first fix is compared with none. A fix that repeats its place in its tick is accepted, and its time is not kept.
-- A repeat with no tick is sought only in the running tick's group. So it is [`late` though saved](bugs/inputs/saved-fix-is-late-after-a-renewal.md), if that was before a renewal, or before the ticks that a resharding or a standby copied.
+- After a new generation of a lost shard, or an upgrade from 0.7.0, a vehicle's first fix is compared with none. [Fix times across groups](fix-times-across-groups.md) has that, and the search for a repeat in earlier groups.
 - Refusals are not copied. So at a successor, a repeat for one of the old cluster's ticks is `conflict` where it was `late`, if another fix has filled that tick. That was 150 of about 11,500 repeats. Neither is saved.
-- A position without a time, or without `max_age_ms`, is compared with none. A fix that repeats its place in its tick is accepted, and its time is not kept.
+- A position without a time, or without `max_age_ms`, is compared with none.
 - What `partial=true` reads from a lost generation's files, beyond the first 64 MB of its log, is replayed from a later start, and may have a fix that was refused.

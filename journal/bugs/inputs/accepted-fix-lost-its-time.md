@@ -12,6 +12,7 @@ Found by an independent check by a model that wrote none of the product.
 
 **Cost.** With `max_age_ms`, such a fix is now refused, and comes out of its sender's ration of conflicts. A repeat must state the same time. Timed fixes are stored one at a time, which was not measured.
 
-**What is left.** A fix that repeats a position with no time is still accepted without its time, since that may be its own copy from 0.7.0. `FixOrderTest.aFixThatRepeatsAPositionWithNoTimeKeepsOlderOnesOut` is expected to fail.
+**The same with no time.** A fix that meets its place in a position with no time is [a `conflict` too](../../fix-times-across-groups.md#a-fix-that-repeats-a-position-with-no-time), except in a tick of 0.7.0 or of another cluster, where that may be its own copy.
+The Kafka sink had the first mistake too, when it settled a shared id's records by their place.
 
-**Test.** `FixOrderTest.aFixOfAnotherTimeIsNoRepeatThoughItsVehicleStandsStill`, and the model in `ReplicaTimesTest`.
+**Test.** `FixOrderTest.aFixOfAnotherTimeIsNoRepeatThoughItsVehicleStandsStill` and the four tests after it, `ShipmentsTest.aSharedIdsFixOfAnotherTimeIsNoRepeatIfTimesAreSent`, and the model in `ReplicaTimesTest`.

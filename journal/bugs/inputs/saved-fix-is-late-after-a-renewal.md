@@ -1,16 +1,15 @@
-# Fix times and refusals do not cross a renewal, a resharding or a switch whole
+# A saved fix's repeat with no tick was `late` after a renewal, a resharding or a switch
 
-Status: open.
+Status: fixed.
 
-Found by reading, in an independent check by a model that wrote none of the product. The tests show it in a simulated log.
+Found by reading, in an independent check by a model that wrote none of the product.
 
-**How it shows.**
-- A fix that was saved before its shard's renewal is `late` when it is repeated with no tick. By reading, so is one from before the ticks that a resharding or a standby copied. A repeat that names its tick is answered rightly.
-- The first fix after a renewal is compared with none, so an older one is accepted. No path crosses a renewal.
-- A fix that was `late` is a `conflict` at a successor, if another has filled its tick. Neither is saved.
+**How it showed.** A fix that was saved before its shard's renewal was `late` when it was repeated with no tick. So was one from before the ticks that a resharding or a standby had copied. A repeat that named its tick was answered rightly.
 
-**Cause.** A group knows only the times of its own ticks and copies, and copies carry no refusals.
+**Cause.** The repeat was sought only in the running tick's group, which knows only its own ticks and copies.
 
-**Why it is open.** No fix was built. A lost generation cannot be asked, so the first answer should be `unknown` for a fix that may lie before the group's first tick. The group would have to know the batch's greatest age to tell that from a fix that is merely old. The third needs refusals in the copies' format.
+**Fix.** The gateway [asks the group before](../../fix-times-across-groups.md) too, and passes on its answer, as for a repeat that names its tick. A successor says `expired` where only its predecessor could have the fix.
 
-**Tests.** Expected to fail: `FixOrderTest.aRepeatWithNoTickIsNotLateAfterARenewal` and `anOlderFixIsLateAfterARenewal`, and `ReshardedLogTest.aFixThatWasLateStaysSoAtTheNewShards`.
+**Cost.** While a lost generation is kept, for about four minutes, a refused fix of that shard with no tick is `unavailable` and not `late` or `conflict`, if it was made before the renewal or in the 10 s after it. After a resharding, such fixes from before the copies cost a second lookup.
+
+**Tests.** `FixOrderTest.aRepeatWithNoTickIsNotLateAfterARenewal`, `norWhileTheLostGenerationCannotBeAsked` and `aSuccessorDoesNotRefuseForGoodWhatItsPredecessorMayHave`, and `ReshardedLogTest.aRepeatWithNoTickFindsAFixFromBeforeTheCopies`.

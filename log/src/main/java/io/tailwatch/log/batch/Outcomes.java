@@ -98,7 +98,7 @@ public record Outcomes(byte[] codes) {
     }
 
     private static boolean isFinal(byte code) {
-        return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || PositionTable.isLate(code);
+        return code == Outcome.ACCEPTED.code() || PositionTable.isRefusal(code);
     }
 
     public boolean any(IntPredicate test) {

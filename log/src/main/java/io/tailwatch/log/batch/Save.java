@@ -29,6 +29,14 @@ public record Save(long tick, long[] vehicles, long[] points, VehicleNames names
                 .withStamps(Stamp.select(stamps, indexes));
     }
 
+    /** Some of its fixes, as a request that only asks that tick's groups whether they have them. */
+    public Save searchIn(long otherTick, int[] indexes) {
+        long[] tooOld = Arrays.stream(indexes)
+                .mapToLong(index -> Stamp.of(Stamp.millis(stamps[index]), Stamp.Kind.TOO_OLD))
+                .toArray();
+        return new Save(otherTick, select(vehicles, indexes), select(points, indexes), VehicleNames.NONE, tooOld);
+    }
+
     private static long[] select(long[] values, int[] indexes) {
         return Arrays.stream(indexes).mapToLong(index -> values[index]).toArray();
     }

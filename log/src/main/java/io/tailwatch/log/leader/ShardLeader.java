@@ -358,20 +358,39 @@ public final class ShardLeader {
                 .thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
     }
 
-    /** A fix that came without a tick, and was refused for this one, may be saved in another. */
+    /**
+     * A position with no time is another fix than one with. But 0.7.0 kept no times, so in its ticks it may be the fix itself. And a fix
+     * that came without a tick, and was refused for this one, may be saved in another.
+     */
     private CompletableFuture<Outcomes> withRepeats(PackedPositions batch, PositionTable table, Outcomes found) {
-        if (!batch.mayBeInAnotherTick() || found.isAllAccepted()) {
+        boolean mayLoseTimes =
+                batch.hasStamps() && found.any(code -> code == PositionTable.REPEATED) && hasEveryTime(batch.tick());
+        if (!mayLoseTimes && (!batch.mayBeInAnotherTick() || found.isAllAccepted())) {
             return CompletableFuture.completedFuture(found);
         }
         CompletableFuture<Outcomes> searched = CompletableFuture.supplyAsync(
                 () -> {
                     Save fixes = Save.unpack(batch);
                     byte[] codes = found.forEachOf(batch.count());
-                    table.findRepeats(fixes.vehicles(), fixes.points(), fixes.stamps(), codes);
+                    if (mayLoseTimes) {
+                        table.refuseRepeatsOfUntimed(fixes.tick(), fixes.vehicles(), fixes.stamps(), codes);
+                    }
+                    if (batch.mayBeInAnotherTick()) {
+                        table.findRepeats(fixes.vehicles(), fixes.points(), fixes.stamps(), codes);
+                    }
                     return Outcomes.decided(codes, codes.length);
                 },
                 parts.lookups());
         return Futures.after(searched, parts.loop(), (_, _) -> {});
+    }
+
+    private boolean hasEveryTime(long tick) {
+        ShardMachine machine = parts.replicas().get(group);
+        return machine != null
+                && tick
+                        >= Math.max(
+                                machine.timedFrom(),
+                                parts.clock().lease().tenure().firstTick());
     }
 
     private CompletableFuture<Outcomes> admit(long sender, PackedPositions batch, PositionTable table) {

@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.batch.Entry;
+import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.VehicleNames;
@@ -23,6 +26,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
@@ -107,15 +112,65 @@ class FixOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a tick keeps no time for a position that came without one",
-            withExceptions = AssertionError.class)
     void aFixThatRepeatsAPositionWithNoTimeKeepsOlderOnesOut() {
         cluster.await(cluster.log(0).save(tick + 1, new long[] {VEHICLE}, new long[] {1}));
         byte newer = save(tick + 1, now - 1000, 1, FOR_ITS_TICK);
         byte older = save(tick + 2, now - 2000, 2, FOR_ITS_TICK);
 
         assertThat(new byte[] {newer, older}).isNotEqualTo(new byte[] {ACCEPTED, ACCEPTED});
+    }
+
+    @Test
+    void itIsAConflictAfterTheCloseTooUnlessAnotherTickHasIt() {
+        save(tick, now - 2000, 1, FOR_ANY_TICK);
+        cluster.await(cluster.log(0).save(tick + 1, new long[] {VEHICLE}, new long[] {1}));
+        cluster.advance(5000);
+
+        assertThat(save(tick + 1, now - 1000, 1, FOR_ITS_TICK)).isEqualTo(CONFLICT);
+        assertThat(save(tick + 1, now - 2000, 1, FOR_ANY_TICK)).isEqualTo(ACCEPTED);
+        assertThat(cluster.await(cluster.log(0).save(tick, new long[] {VEHICLE}, new long[] {1})))
+                .as("a position with no time repeats a fix")
+                .containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void butItMayBeTheFixItselfIfAPredecessorSavedIt() {
+        cluster.await(cluster.log(0).save(tick, new long[] {VEHICLE}, new long[] {1}));
+        cluster.advance(5000);
+        succeed(tick + 1, 0, true);
+
+        assertThat(save(tick, now - 1000, 1, FOR_ITS_TICK)).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void orIfItWasLoggedBeforeFormat5() {
+        byte[] entry = new Entry(
+                        -1, false, -1, List.of(PackedPositions.pack(tick, new long[] {VEHICLE}, new long[] {1}, 1)))
+                .write();
+        entry[0] = 4;
+        cluster.advance(1);
+        cluster.await(cluster.servers.getFirst().propose(Generations.FIRST.newestGroup(0), entry));
+
+        assertThat(save(tick, now - 1000, 1, FOR_ITS_TICK)).isEqualTo(ACCEPTED);
+    }
+
+    /** Makes this the successor of a cluster whose ticks it has copied from that one on. */
+    private void succeed(long firstTick, long knownFrom, boolean alike) {
+        Tenure tenure = Tenure.standbyOf("old", List.of())
+                .copying("old", firstTick - 1, knownFrom, alike, null)
+                .succeeding(firstTick);
+        cluster.servers.forEach(server -> server.clock.grant(new Lease(2 * tick, Generations.FIRST, tenure)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, -21, EXPIRED", "true, -9, LATE", "false, 9, EXPIRED", "false, 11, LATE"})
+    void aSuccessorDoesNotRefuseForGoodWhatItsPredecessorMayHave(boolean alike, long madeAfter, Outcome outcome) {
+        succeed(tick, tick - 20, alike);
+        cluster.advance(20_000);
+        assertThat(save(cluster.tick(), now + 1000 * madeAfter, 1, TOO_OLD)).isEqualTo(outcome.code());
+
+        cluster.advance(300_000);
+        assertThat(save(cluster.tick(), now + 1000 * madeAfter, 1, TOO_OLD)).isEqualTo(LATE);
     }
 
     /** Saves a fix in the first generation's last tick, and gives the second one's first tick. */
@@ -135,13 +190,38 @@ class FixOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the running tick's generation is searched", withExceptions = AssertionError.class)
     void aRepeatWithNoTickIsNotLateAfterARenewal() {
-        assertThat(save(renewAfterAFix(), now - 1000, 1, TOO_OLD)).isNotEqualTo(LATE);
+        long renewed = renewAfterAFix();
+
+        assertThat(save(renewed, now - 1000, 1, TOO_OLD)).isEqualTo(ACCEPTED);
+        assertThat(save(renewed, now - 1000, 2, TOO_OLD)).isEqualTo(CONFLICT);
+        assertThat(save(renewed, now - 999, 1, TOO_OLD)).isEqualTo(LATE);
+        assertThat(save(renewed, now, 3, FOR_ANY_TICK)).isEqualTo(ACCEPTED);
+        assertThat(save(renewed, now - 1000, 1, FOR_ANY_TICK))
+                .as("in a tick that is taken")
+                .isEqualTo(ACCEPTED);
     }
 
     @Test
-    @ExpectedToFail(value = "times do not cross a renewal", withExceptions = AssertionError.class)
+    void norWhileTheLostGenerationCannotBeAsked() {
+        long renewed = renewAfterAFix();
+        cluster.withoutQuorum.add(Generations.FIRST.newestGroup(0) - 1);
+        cluster.advance(20_000);
+
+        assertThat(save(cluster.tick(), now - 1000, 1, TOO_OLD)).isEqualTo(Outcome.UNAVAILABLE.code());
+        assertThat(save(cluster.tick(), (renewed + 11) * 1000, 1, TOO_OLD))
+                .as("a fix that is too new for it")
+                .isEqualTo(LATE);
+
+        ShardLine line = cluster.servers.getFirst().clock.lease().generations().of(0);
+        IntStream.range(0, 3).forEach(server -> cluster.show(server, line.forgettingBefore(renewed + 1)));
+        assertThat(save(cluster.tick(), now - 1000, 1, TOO_OLD))
+                .as("once it is forgotten")
+                .isEqualTo(LATE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/inputs/older-fix-follows-a-renewal.md", withExceptions = AssertionError.class)
     void anOlderFixIsLateAfterARenewal() {
         assertThat(save(renewAfterAFix(), now - 2000, 2, FOR_ITS_TICK)).isEqualTo(OLDER_THAN_EARLIER);
     }

@@ -160,7 +160,7 @@ class ReshardedLogTest {
 
     @Test
     @ExpectedToFail(
-            value = "refusals are not copied, so the repeat is a conflict",
+            value = "journal/bugs/inputs/late-fix-is-a-conflict-at-a-successor.md",
             withExceptions = AssertionError.class)
     void aFixThatWasLateStaysSoAtTheNewShards() {
         driveThrough(CUT_AT - 3);
@@ -184,6 +184,21 @@ class ReshardedLogTest {
                         stamps,
                         again);
         assertThat(again).isEqualTo(first);
+    }
+
+    @Test
+    void aRepeatWithNoTickFindsAFixFromBeforeTheCopies() {
+        long made = FIRST * 1000 - 900;
+        assertThat(cluster.await(FixOrderTest.send(gateway, FIRST - 1, made, 1, Stamp.Kind.FOR_ANY_TICK)))
+                .containsExactly(ACCEPTED);
+        driveThrough(CUT_AT + 1);
+        show(WHOLE);
+
+        assertThat(cluster.await(FixOrderTest.send(gateway, CUT_AT + 2, made, 1, Stamp.Kind.TOO_OLD)))
+                .containsExactly(ACCEPTED);
+        show(WHOLE.forgettingBefore(CUT_AT + 2));
+        assertThat(cluster.await(FixOrderTest.send(gateway, CUT_AT + 2, made, 1, Stamp.Kind.TOO_OLD)))
+                .containsExactly(Outcome.LATE.code());
     }
 
     @Test

@@ -14,7 +14,7 @@ public record BatchTime(long tick, Schedule schedule, long maxAgeMillis) {
     static final long SLACK_MILLIS = 1000;
 
     /** A vehicle's later fixes must be newer, so a clock that is put right silences it for as long as it was ahead. */
-    private static final long MOST_AHEAD_MILLIS = 10_000;
+    public static final long MOST_AHEAD_MILLIS = 10_000;
 
     public boolean isStrict() {
         return maxAgeMillis == STRICT;

@@ -1,6 +1,5 @@
 package io.tailwatch.paths.store;
 
-import io.tailwatch.model.Outcome;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -20,16 +19,14 @@ final class RepeatSearch {
         this.stamps = stamps;
         this.outcomes = outcomes;
         sought = IntStream.range(0, stamps.length)
-                .filter(i -> slots[i] != VehicleSlots.ABSENT && Stamp.namesNoTick(stamps[i]) && isRefusal(outcomes[i]))
+                .filter(i -> slots[i] != VehicleSlots.ABSENT
+                        && Stamp.namesNoTick(stamps[i])
+                        && PositionTable.isRefusal(outcomes[i]))
                 .toArray();
         oldest = Arrays.stream(sought)
                 .mapToLong(i -> Stamp.millis(stamps[i]))
                 .min()
                 .orElse(Long.MAX_VALUE);
-    }
-
-    private static boolean isRefusal(byte code) {
-        return code == Outcome.CONFLICT.code() || PositionTable.isLate(code);
     }
 
     void lookIn(TickTimes tick, IntToLongFunction pointOfSlot) {

@@ -71,6 +71,14 @@ final class TickTimes {
         return millis != NO_TIME && millis != decode(encode(0, Stamp.millis(stamp)));
     }
 
+    void refuseRepeatsOfUntimed(int[] slots, long[] stamps, byte[] outcomes) {
+        for (int i = 0; i < stamps.length; i++) {
+            if (outcomes[i] == PositionTable.REPEATED && Stamp.isJudged(stamps[i]) && timeOf(slots[i]) == NO_TIME) {
+                outcomes[i] = Outcome.CONFLICT.code();
+            }
+        }
+    }
+
     void save(int slot, long millis) {
         saved.put(slot, encode(0, millis));
         oldest = Math.min(oldest, millis);
