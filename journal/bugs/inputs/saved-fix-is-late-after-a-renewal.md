@@ -5,6 +5,7 @@ Status: fixed.
 Found by reading, in an independent check by a model that wrote none of the product.
 
 **How it showed.** A fix that was saved before its shard's renewal was `late` when it was repeated with no tick. So was one from before the ticks that a resharding or a standby had copied. A repeat that named its tick was answered rightly.
+With two of three replicas killed on five real servers, it was `late` both while they were away and after their return. It is now `unavailable`, and then `accepted`.
 
 **Cause.** The repeat was sought only in the running tick's group, which knows only its own ticks and copies.
 
