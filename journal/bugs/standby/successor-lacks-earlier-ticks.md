@@ -14,7 +14,7 @@ Status: partly fixed.
 **Cost.** No results meanwhile, since no tick can be sealed. Open ticks take heap, so positions are taken only for 15 s and two ticks, as many as could be open before.
 In a cut of 22 s on real servers nothing was given up and no stream skipped a tick, but the sampled ticks of the wait came `incomplete`. After a wait of over 30 ticks the held ones are sealed together, as after an outage.
 
-**Still open.** A successor has only what it copied and computed. A repeated position from before its copies begin is `expired`. Resumed results before T are `incomplete` with another graph or window, or from before the standby was whole.
+**Still open.** A successor has only what it copied and computed. A repeated position from before its copies begin is `expired`. Resumed results before T are `incomplete` with another graph or window, from before the standby was whole, or for ticks that it copied too late to search.
 Neither is a loss or a wrong answer, and relaying them from the old cluster has not been tried.
 
-**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick` and `LastTicksTest`. `OwnershipApiTest.aPositionFromBeforeTheCopiesStillGetsAFinalAnswer` and `LastTicksTest.oneOfTheTwoTakesPositionsThroughALongCut` are expected to fail. The resumed results have no such test.
+**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick` and `LastTicksTest`. `OwnershipApiTest.aPositionFromBeforeTheCopiesStillGetsAFinalAnswer`, `LastTicksTest.oneOfTheTwoTakesPositionsThroughALongCut` and `OldResultsTest.itsSuccessorHasThoseOfTicksThatItDidNotCopyInTime` are expected to fail.

@@ -58,6 +58,12 @@ public final class LostGenerationFiles {
         boolean looksBack;
 
         long firstTickTooFar = END;
+
+        final LateNames lateNames;
+
+        Learnt(StoredLog log) throws IOException {
+            lateNames = LateNames.in(log);
+        }
     }
 
     /** A replay of all earlier ticks is made for each that is read, and must end while its reader waits. */
@@ -81,7 +87,7 @@ public final class LostGenerationFiles {
             return Part.NONE;
         }
         // It is kept only after a success, since a leader may have rewritten the log's end.
-        Learnt learnt = byGroup.containsKey(group) ? byGroup.remove(group) : new Learnt();
+        Learnt learnt = byGroup.containsKey(group) ? byGroup.remove(group) : new Learnt(log.get());
         Part part = replay(log.get(), fromTick, learnt, false);
         if (learnt.looksBack) {
             Part exact = fromTick < learnt.firstTickTooFar ? replay(log.get(), fromTick, learnt, true) : Part.NONE;
@@ -140,6 +146,7 @@ public final class LostGenerationFiles {
                 ? Proof.NONE
                 : machine.leaptOver(fromTick) ? Proof.LEAPT : Proof.WHOLE;
         Optional<Checkpoint> shortcut = machine.checkpoint();
+        learnt.lateNames.applyTo(machine, end.index());
         // The last ticks were never sealed, but their positions may have been acknowledged.
         table.seal(END - 1);
         long tick = table.firstNotSilent(Math.max(fromTick, table.retainedFrom()));

@@ -24,9 +24,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class NamedPositionsTest {
@@ -75,6 +77,23 @@ class NamedPositionsTest {
         cluster.advance(3000);
         assertThat(cluster.await(cluster.log(2).readTick(0, tick, tick)).names().name(0))
                 .isEqualTo(FIRST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replication/replay-saved-a-refused-fix.md",
+            withExceptions = AssertionError.class)
+    void andSoDoesAReaderThatHadThatTickAlready() {
+        var cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
+        long tick = cluster.tick();
+        cluster.await(save(cluster.log(0), tick, Long.toString(NUMBER)));
+        cluster.await(cluster.log(2).readTick(0, tick, tick));
+        cluster.await(save(cluster.log(1), tick, FIRST));
+
+        assertThat(LongStream.rangeClosed(tick + 1, tick + 3))
+                .anyMatch(later -> !cluster.await(cluster.log(2).readTick(0, later, tick))
+                        .names()
+                        .isEmpty());
     }
 
     @Test

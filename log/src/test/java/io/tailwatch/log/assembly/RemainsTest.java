@@ -23,7 +23,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's replicas on real disks, after a power cut that its leader does not survive. */
 @Timeout(120)
@@ -125,9 +124,6 @@ class RemainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/replication/replay-saved-a-refused-fix.md",
-            withExceptions = AssertionError.class)
     void andWithANameThatARepeatBroughtAfterTheClose(@TempDir Path folder) {
         try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {
             long cab = Names.number("cab");

@@ -154,6 +154,23 @@ class HealingCutTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/results/result-lost-with-its-holders.md",
+            withExceptions = AssertionError.class)
+    void aResultOutlivesAllItsHolders() {
+        assertThat(statusAfter(collect())).isEqualTo(Status.EXACT);
+        advanceTo(5000);
+        network.down.addAll(List.of(3, 4));
+
+        assertThat(statusAfter(collect())).isEqualTo(Status.EXACT);
+    }
+
+    private Status statusAfter(TickResults results) {
+        time.advance(Duration.ofSeconds(3));
+        return statusOf(results);
+    }
+
+    @Test
     void anEventThatWasAwaitedFromItsCloseStillLeavesAtItsCutoff() {
         cut.addAll(List.of(3, 4));
         TickResults live = collect();

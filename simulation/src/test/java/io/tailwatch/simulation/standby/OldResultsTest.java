@@ -20,8 +20,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that has handed over still owes a resume all that it delivered. {@code -Dresumes=N} runs so many seeds. */
 class OldResultsTest {
@@ -64,6 +66,31 @@ class OldResultsTest {
 
         assertThat(answers(history, false)).containsAnyElementsOf(delivered);
         assertThat(answers(history, true).filter(delivered::contains)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/standby/successor-lacks-earlier-ticks.md",
+            withExceptions = AssertionError.class)
+    void itsSuccessorHasThoseOfTicksThatItDidNotCopyInTime() {
+        var sites = new Sites(0, 2, Schedule.WALL);
+        SimulatedCluster old = sites.clusters.getFirst();
+        SimulatedCluster successor = sites.clusters.getLast();
+        List<Event> history = new ArrayList<>();
+        new Clients(new Crew(old, history::add), 20).start();
+        sites.carryOut(successor, Wish.ONLY_FOLLOW, Stage.FOLLOWING);
+        sites.world.run(10_000);
+        long tick = sites.tick() + 1;
+        sites.cutApart(old, successor, 6000);
+        sites.world.run(6000);
+        sites.carryOut(successor, Wish.SWITCH, Stage.DONE);
+
+        Set<Answer> delivered = answers(history, false).collect(Collectors.toSet());
+        List<Event> resumed = new ArrayList<>();
+        Clients.lookBack(new Crew(successor, resumed::add), tick, tick + 10);
+        sites.world.run(2000);
+
+        assertThat(answers(resumed, true).filter(delivered::contains)).isEmpty();
     }
 
     private static void runUntil(Sites sites, double millis) {
