@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by** design, and [the promises](../../../docs/promises.md#3-in-order) state it. [One check](../../runs/check-of-names-and-rides.md) saw it after a power cut of all servers.
+**Found by** design, and [the promises](../../../docs/promises.md#3-in-order) state it. [One check](../../runs/check-of-sites-and-direct-writes.md) saw it in 545 events, after power cuts.
 
 **How it shows.** A result was delivered as `exact`. Its two holders, or three with five replicas, then go within seconds, and a resume gets it `incomplete`. No answer is wrong, and its positions are still saved.
 
