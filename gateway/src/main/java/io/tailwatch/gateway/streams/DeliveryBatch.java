@@ -313,8 +313,9 @@ final class DeliveryBatch implements EventMaker.Batch {
         if (steps == 0) {
             if (isPunctual() && !ticks.isEmpty()) {
                 // On busy cores the last moment itself comes late.
-                outbox.lastWrites.note(
-                        fromTick, parts.liveness().nowMillis() - Math.min(releasedMillis, lastMomentMillis));
+                long took = parts.liveness().nowMillis() - Math.min(releasedMillis, lastMomentMillis);
+                TickResults first = ticks.getFirst();
+                outbox.lastWrites.note(fromTick, took, first.answeredCount() + first.openCount(), first.missingCount());
             }
             onEnd.run();
         }

@@ -14,6 +14,18 @@ final class LastWrites {
     /** This part of a tick is left for the way to the subscriber, whose client judges lateness too. */
     private static final int RECEIPT_DIVISOR = 25;
 
+    /** A tick that lacks over this part of its results is overloaded. Stopping sooner costs less than that, so it cannot sustain itself. */
+    private static final int OVERLOAD_DIVISOR = 5;
+
+    /**
+     * Under overload every tick ends at its last moment, where one pause of the collector makes all of it late. So after a few such
+     * ticks, each leaves a fiftieth of a tick more for that, up to so many. The regions spend that time on the next tick.
+     */
+    private static final int MOST_STEPS = 4;
+
+    private static final int STEP_DIVISOR = 50;
+    private static final int BRIEF_TICKS = 3;
+
     private final Schedule schedule;
 
     /** By tick, the longest of its batches. */
@@ -21,15 +33,28 @@ final class LastWrites {
 
     private long newestTick;
 
+    // Of the newest tick.
+    private long wanted;
+    private long missing;
+
+    private int steps = -BRIEF_TICKS;
+
     LastWrites(Schedule schedule) {
         this.schedule = schedule;
     }
 
-    void note(long tick, long tookMillis) {
+    void note(long tick, long tookMillis, int wantedResults, int missingResults) {
         for (long next = Math.max(newestTick + 1, tick - TICKS + 1); next <= tick; next++) {
             millis[Math.floorMod(next, TICKS)] = 0;
         }
-        newestTick = Math.max(newestTick, tick);
+        if (tick > newestTick) {
+            steps = Math.clamp(steps + (missing > wanted / OVERLOAD_DIVISOR ? 1L : -1L), -BRIEF_TICKS, MOST_STEPS);
+            newestTick = tick;
+            wanted = 0;
+            missing = 0;
+        }
+        wanted += wantedResults;
+        missing += missingResults;
         millis[Math.floorMod(tick, TICKS)] = Math.max(tookMillis, millis[Math.floorMod(tick, TICKS)]);
     }
 
@@ -37,9 +62,11 @@ final class LastWrites {
     long lastMomentMillis(long tick) {
         long[] sorted = millis.clone();
         Arrays.sort(sorted);
-        long needed = sorted[TICKS / 2] * 5 / 4 + schedule.tickMillis() / RECEIPT_DIVISOR;
-        return Math.min(
-                schedule.cutoffMillis(tick),
-                schedule.deadlineMillis(tick) - Math.min(needed, schedule.tickMillis() / 3));
+        long deadline = schedule.deadlineMillis(tick);
+        long needed = Math.max(
+                deadline - schedule.cutoffMillis(tick),
+                sorted[TICKS / 2] * 5 / 4 + schedule.tickMillis() / RECEIPT_DIVISOR);
+        long forAPause = Math.max(0, steps) * schedule.tickMillis() / STEP_DIVISOR;
+        return deadline - Math.min(needed + forAPause, schedule.tickMillis() / 3);
     }
 }

@@ -91,6 +91,23 @@ class LastMomentTest {
     }
 
     @Test
+    void underLastingOverloadAPauseMakesNothingLateAndAfterItTheLastMomentIsTheCutoffAgain() {
+        Client feed = gateway.feed("a", TICK);
+        for (long tick = TICK; tick < TICK + 9; tick++) {
+            findAFew(tick, 700);
+        }
+        findAFew(TICK + 9, 700);
+        feed.delayMillis = 150;
+        passTo(TICK + 9, 990);
+        feed.delayMillis = 0;
+        passTo(TICK + 9, 1100);
+        assertThat(feed.statuses()).endsWith(aFew("e")).doesNotContain("l");
+
+        gateway.run(TICK + 11, TICK + 17);
+        assertThat(gateway.stores.get(1).times().gatewaysMillis()).isEqualTo(100);
+    }
+
+    @Test
     void aStreamThatHasSlippedByMostOfATickIsOnTimeInTheNext() {
         Client feed = gateway.feed("a", TICK);
         feed.delayMillis = 1600;

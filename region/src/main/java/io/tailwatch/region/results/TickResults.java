@@ -283,6 +283,11 @@ public final class TickResults {
         return queries.size() - answeredCount;
     }
 
+    /** How many queries have nothing to show, though their riders may be live. */
+    public int missingCount() {
+        return givenUpCount + (everyRegionWhole ? 0 : queries.size() - recordCount);
+    }
+
     public boolean isAnswered(int place) {
         return answered.get(place);
     }
