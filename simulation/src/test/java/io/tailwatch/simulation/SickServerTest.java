@@ -296,9 +296,6 @@ class SickServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/failover/slowest-server-keeps-its-region.md",
-            withExceptions = AssertionError.class)
     void theSlowestServerGivesUpItsRegionBesideTwoSlowOnes() {
         assertThat(theSlowestGivesUpItsRegionBeside(2)).isTrue();
     }

@@ -13,6 +13,7 @@ import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -21,9 +22,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Draws region maps. For one worker at a time. */
 final class MapMaker {
+    private static final Logger LOG = LoggerFactory.getLogger(MapMaker.class);
+
     /** The rest of a region's room is for paths in transit, and for what the reports got wrong. */
     private static final double PLANNED_FULLNESS = 0.85;
 
@@ -62,9 +67,33 @@ final class MapMaker {
 
     /** A better map for these servers, if there is one. */
     Optional<RegionMap> balance(RegionMap map, Map<Integer, CostProfile> reports, int[] servers, double strain) {
-        return isEmpty(map, reports) && !Arrays.equals(servers, map.servers())
-                ? Optional.of(guess(servers))
-                : balancer.next(map, profiles(map, reports), servers, strain);
+        if (isEmpty(map, reports) && !Arrays.equals(servers, map.servers())) {
+            return Optional.of(guess(servers));
+        }
+        Map<Integer, CostProfile> profiles = profiles(map, reports);
+        Optional<RegionMap> next = balancer.next(map, profiles, servers, strain);
+        if (LOG.isDebugEnabled()) {
+            LOG.debug(
+                    "{} map by {}",
+                    next.isPresent() ? "A new" : "No new",
+                    profiles.entrySet().stream()
+                            .map(each -> describe(each.getKey(), each.getValue()))
+                            .toList());
+        }
+        return next;
+    }
+
+    private String describe(int server, CostProfile profile) {
+        return String.format(
+                Locale.ROOT,
+                "%d: cost %d ms, took %d%s, stretch %.1f, lateness %.1f, slowness %.2f",
+                server,
+                profile.predictedNanos() / 1_000_000,
+                profile.measuredNanos() / 1_000_000,
+                profile.pace().cutShort() ? " and was cut short" : "",
+                profile.pace().stretch(),
+                profile.pace().lateness(),
+                balancer.slowness(server));
     }
 
     /** Nearly the same map, with nothing left of where vehicles were: each cut moves up to the next place in the newest reports. */

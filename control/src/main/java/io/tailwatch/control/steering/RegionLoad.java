@@ -21,7 +21,7 @@ public record RegionLoad(int percent, boolean hasWork) {
                 new ByteWriter(4).unsigned(percent).unsigned(hasWork ? 1 : 0).toArray());
     }
 
-    static Optional<RegionLoad> of(Liveness liveness, int server) {
+    public static Optional<RegionLoad> of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
                 .map(in -> new RegionLoad(in.unsignedInt(), in.unsigned() == 1));

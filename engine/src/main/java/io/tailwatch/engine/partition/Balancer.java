@@ -33,7 +33,7 @@ public final class Balancer {
     /** More would not be fetched in time by a server that turns out slow, and would then hold up a tick. Their shards work for them too. */
     private static final double GAINED_PATHS_A_SECOND = 150_000;
 
-    private final Calibration calibration = new Calibration();
+    private final Calibration calibration;
     private final double tickNanos;
     private final IntToLongFunction pathRoom;
 
@@ -49,13 +49,14 @@ public final class Balancer {
     /** Nor is a server given more paths than its room, as far as the profiles tell and another has any. */
     public Balancer(Duration tick, IntToLongFunction pathRoom) {
         tickNanos = (double) tick.toNanos();
+        calibration = new Calibration(tickNanos);
         this.pathRoom = pathRoom;
     }
 
     /**
      * A map for these servers, numbered one above the current one, or nothing if that will do. When servers have only
      * been lost, their ranges are shared out and no other path moves. With the same servers, nothing moves until one's
-     * expected time is the tolerated strain times the mean. An urgent map goes by predicted cost alone: the times before it include the last map's loading, so each
+     * expected time is the tolerated strain times the mean. An urgent map goes by predicted cost and handicaps alone: the CPU times before it include the last map's loading, so each
      * map would call for the next.
      *
      * @param profiles by server. Between them they have every path about once, though perhaps under an older map.
@@ -63,13 +64,11 @@ public final class Balancer {
     public Optional<RegionMap> next(
             RegionMap current, Map<Integer, CostProfile> profiles, int[] servers, double toleratedStrain) {
         boolean byCostAlone = toleratedStrain >= URGENT_STRAIN && Arrays.equals(servers, current.servers());
-        if (!byCostAlone) {
-            calibration.learn(profiles);
-        }
+        calibration.learn(profiles, !byCostAlone);
         int[] joiners = IntStream.of(servers)
                 .filter(server -> !current.includes(server))
                 .toArray();
-        IntStream.of(joiners).forEach(calibration::join);
+        IntStream.of(joiners).forEach(joiner -> calibration.join(joiner, profiles.values()));
         int lost = current.servers().length + joiners.length - servers.length;
         Map<Integer, CostProfile> corrected = byCostAlone ? profiles : calibration.corrected(profiles);
         MapBuilder builder = new MapBuilder(

@@ -1,12 +1,16 @@
 package io.tailwatch.engine.partition;
 
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Learns how long each server takes for a unit of predicted cost, against the others. It learns slowly, as a sudden change is
- * more often in the work than in the machine. That is put down to the region's paths instead, so whoever takes some is not given too many.
+ * Learns how long each server takes for a unit of predicted cost, against the others: its {@link Handicaps handicap}, times the CPU time that it needs.
+ * It learns that slowly, as a sudden change is more often in the work than in the machine. That is put down to the region's paths instead, so whoever
+ * takes some is not given too many.
  */
 final class Calibration {
     /** The part of an error that one report corrects: little if it could be noise, more if it is far beyond that. */
@@ -21,70 +25,147 @@ final class Calibration {
     /** A region's time may be this many times what was expected from noise alone, or from the first tick after a move. */
     private static final double LEAST_SURPRISE = 1.15;
 
-    private final Map<Integer, Double> slowness = new HashMap<>();
+    /** A region that was cut short, beside others that were not, is taken to need at least this many times their time. */
+    private static final double LEAST_SHORTFALL = 1.2;
+
+    private final Map<Integer, Double> cpuTimes = new HashMap<>();
     private final Map<Integer, Long> learntTicks = new HashMap<>();
+    private final Handicaps handicaps = new Handicaps();
+    private final SlowStart slowStart;
+
+    Calibration(double tickNanos) {
+        slowStart = new SlowStart(tickNanos);
+    }
 
     double slowness(int server) {
-        return slowness.getOrDefault(server, 1.0);
+        return Math.clamp(cpuTime(server) * handicaps.of(server), 1 / MAX_SLOWNESS, MAX_SLOWNESS);
+    }
+
+    /** What its share goes by. */
+    double trustedSpeed(int server) {
+        return Math.min(1 / slowness(server), slowStart.part(server) < 1 ? slowStart.part(server) : MAX_SLOWNESS);
+    }
+
+    private double cpuTime(int server) {
+        return cpuTimes.getOrDefault(server, 1.0);
     }
 
     /** What was learnt before it left may have been the fault that it left for. */
-    void join(int server) {
-        slowness.remove(server);
+    void join(int server, Collection<CostProfile> others) {
+        cpuTimes.remove(server);
+        handicaps.forget(server);
+        slowStart.begin(
+                server,
+                median(
+                        others.stream()
+                                .filter(profile -> profile.predictedNanos() > 0 && profile.measuredNanos() > 0)
+                                .map(profile -> (double) profile.measuredNanos()),
+                        0));
     }
 
-    /** Takes each server's latest profile, which it may have seen before. */
-    void learn(Map<Integer, CostProfile> latest) {
+    /**
+     * Takes each server's latest profile, which it may have seen before.
+     *
+     * @param withCpuTimes false if those include the loading of a map
+     */
+    void learn(Map<Integer, CostProfile> latest, boolean withCpuTimes) {
         Map<Integer, CostProfile> fresh = new TreeMap<>();
         latest.forEach((server, profile) -> {
             boolean isNew = !Long.valueOf(profile.tick()).equals(learntTicks.put(server, profile.tick()));
-            if (isNew && profile.measuredNanos() > 0 && profile.predictedNanos() > 0) {
+            if (isNew && profile.predictedNanos() > 0) {
                 fresh.put(server, profile);
             }
         });
+        handicaps.learn(fresh);
+        fresh.forEach(slowStart::note);
+        cpuTimes.keySet().retainAll(latest.keySet());
+        if (withCpuTimes) {
+            learnCpuTimes(wholeAndTimed(fresh));
+        }
+        relieve(fresh);
+    }
+
+    private void learnCpuTimes(Map<Integer, CostProfile> fresh) {
         double measured =
-                fresh.values().stream().mapToDouble(CostProfile::measuredNanos).sum();
+                fresh.values().stream().mapToDouble(Calibration::cpuNanos).sum();
         double expected = fresh.entrySet().stream()
-                .mapToDouble(each -> expected(each.getKey(), each.getValue()))
+                .mapToDouble(each -> expectedCpu(each.getKey(), each.getValue()))
                 .sum();
+        double usualTime = usualTime(fresh);
         fresh.forEach((server, profile) -> {
-            double part = expected(server, profile) / expected;
-            double error =
-                    Math.log(Math.clamp((double) profile.measuredNanos() / measured / part, 1 / MAX_ERROR, MAX_ERROR));
+            double part = expectedCpu(server, profile) / expected;
+            double error = Math.log(Math.clamp(cpuNanos(profile) / measured / part, 1 / MAX_ERROR, MAX_ERROR));
             // Fixed overheads swamp the time of a region with little to do, and a region with far too much to do is
             // cut short. Neither says much about how the server would do with a fair share.
-            double share = part * fresh.size();
+            double share = expectedTime(server, profile) / usualTime;
             double trust = Math.pow(Math.min(share, 1 / share), 2);
             double gain = Math.clamp(GAIN_PER_ERROR * (Math.abs(error) - NOISE), MIN_GAIN, MAX_GAIN);
-            slowness.put(server, slowness(server) * Math.exp(error * gain * trust));
+            cpuTimes.put(server, cpuTime(server) * Math.exp(error * gain * trust));
         });
         // Only ratios matter. Without this they could all drift to a limit together.
-        slowness.keySet().retainAll(latest.keySet());
         double usual = Math.exp(
-                slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
-        slowness.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
+                cpuTimes.values().stream().mapToDouble(Math::log).average().orElse(0));
+        cpuTimes.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
+    }
+
+    /** A region that is cut short takes no longer than the others, however much it lacks. Until work has moved, its next report adds nothing. */
+    private void relieve(Map<Integer, CostProfile> fresh) {
+        double least = LEAST_SHORTFALL * usualTime(fresh);
+        fresh.forEach((server, profile) -> {
+            if (profile.isCutShort()) {
+                double most = Math.max(1, MAX_SLOWNESS / slowness(server));
+                handicaps.raise(server, Math.clamp(least / expectedTime(server, profile), 1, most));
+            }
+        });
+    }
+
+    /** Of the regions that have time for all of their work; 0 if there are none. */
+    private double usualTime(Map<Integer, CostProfile> profiles) {
+        return median(
+                profiles.entrySet().stream()
+                        .filter(each -> !each.getValue().isCutShort())
+                        .map(each -> expectedTime(each.getKey(), each.getValue())),
+                0);
+    }
+
+    private static Map<Integer, CostProfile> wholeAndTimed(Map<Integer, CostProfile> profiles) {
+        Map<Integer, CostProfile> timed = new TreeMap<>(profiles);
+        timed.values()
+                .removeIf(profile ->
+                        profile.isCutShort() || profile.measuredNanos() == 0 || profile.predictedNanos() == 0);
+        return timed;
     }
 
     /** The profiles, each made as much dearer as its region has lately been slower than its cost and its server's speed explain. */
     Map<Integer, CostProfile> corrected(Map<Integer, CostProfile> profiles) {
-        Map<Integer, Double> ratios = new TreeMap<>();
-        profiles.forEach((server, profile) -> {
-            if (profile.measuredNanos() > 0 && profile.predictedNanos() > 0) {
-                ratios.put(server, (double) profile.measuredNanos() / expected(server, profile));
-            }
-        });
-        double usual = ratios.values().stream()
-                .sorted()
-                .skip(Math.max(0, ratios.size() - 1) / 2)
-                .findFirst()
-                .orElse(1.0);
+        double usual = median(
+                wholeAndTimed(profiles).entrySet().stream().map(each -> surprise(each.getKey(), each.getValue())),
+                Double.POSITIVE_INFINITY);
         Map<Integer, CostProfile> corrected = new TreeMap<>(profiles);
-        corrected.replaceAll((server, profile) ->
-                profile.times(Math.max(1, ratios.getOrDefault(server, usual) / usual / LEAST_SURPRISE)));
+        corrected.replaceAll(
+                (server, profile) -> profile.times(Math.max(1, surprise(server, profile) / usual / LEAST_SURPRISE)));
         return corrected;
     }
 
-    private double expected(int server, CostProfile profile) {
+    /** The lower one. */
+    static double median(Stream<Double> values, double ofNone) {
+        List<Double> sorted = values.sorted().toList();
+        return sorted.isEmpty() ? ofNone : sorted.get((sorted.size() - 1) / 2);
+    }
+
+    private static double cpuNanos(CostProfile profile) {
+        return (double) profile.measuredNanos() / profile.pace().stretch();
+    }
+
+    private double surprise(int server, CostProfile profile) {
+        return profile.predictedNanos() == 0 ? 0 : cpuNanos(profile) / expectedCpu(server, profile);
+    }
+
+    private double expectedTime(int server, CostProfile profile) {
         return (double) profile.predictedNanos() * slowness(server);
+    }
+
+    private double expectedCpu(int server, CostProfile profile) {
+        return (double) profile.predictedNanos() * cpuTime(server);
     }
 }

@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param measuredNanos the time that the region has lately taken for a tick, comparable between servers; 0 if unknown
  */
-public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
+public record CostProfile(long tick, List<Piece> pieces, long measuredNanos, Pace pace) {
     private static final int PIECES = 128;
     private static final int MIN_SAMPLES = 1024;
     private static final int MAX_SAMPLES = 4096;
     private static final int PATHS_PER_SAMPLE = 64;
+
+    public CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
+        this(tick, pieces, measuredNanos, Pace.UNHINDERED);
+    }
 
     /** The predicted CPU nanoseconds a tick, and the paths, from one cut to the next. They count as if all were at the first. */
     public record Piece(Cut start, double cost, double paths) {
@@ -85,17 +89,27 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         return Math.round(pieces.stream().mapToDouble(Piece::cost).sum());
     }
 
+    public CostProfile at(Pace measuredPace) {
+        return new CostProfile(tick, pieces, measuredNanos, measuredPace);
+    }
+
+    boolean isCutShort() {
+        return pace.cutShort();
+    }
+
     CostProfile times(double factor) {
         return new CostProfile(
                 tick,
                 pieces.stream()
                         .map(piece -> new Piece(piece.start, piece.cost * factor, piece.paths))
                         .toList(),
-                measuredNanos);
+                measuredNanos,
+                pace);
     }
 
     public byte[] encode() {
         ByteWriter out = new ByteWriter(16 * PIECES).signed(tick).unsigned(measuredNanos);
+        pace.write(out);
         for (Piece piece : pieces) {
             out.unsigned(piece.start.key()).unsigned(piece.start.vehicle());
             out.unsigned(Math.round(piece.cost)).unsigned(Math.round(piece.paths));
@@ -107,10 +121,11 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         ByteReader in = new ByteReader(bytes);
         long tick = in.signed();
         long measuredNanos = in.unsigned();
+        Pace pace = Pace.read(in);
         List<Piece> pieces = new ArrayList<>();
         while (in.hasMore()) {
             pieces.add(new Piece(new Cut(in.unsigned(), in.unsigned()), (double) in.unsigned(), in.unsignedInt()));
         }
-        return new CostProfile(tick, pieces, measuredNanos);
+        return new CostProfile(tick, pieces, measuredNanos, pace);
     }
 }

@@ -17,6 +17,9 @@ final class Loading {
     /** The part of a tick that may be filled with matching and loading together. */
     private static final double FULLEST = 0.7;
 
+    /** The same while another region loses results for want of time. */
+    private static final double FULLEST_IN_NEED = 0.9;
+
     /** Even a full server takes a little, or a cluster that is busy everywhere could never be levelled. */
     private static final double LEAST_SPARE = 0.05;
 
@@ -49,7 +52,8 @@ final class Loading {
     /** What the server can load for one map without making a result late. No limit while nothing has been measured. */
     double allowance(int server) {
         CostProfile profile = profiles.get(server);
-        double busy = profile == null ? 0 : (double) profile.measuredNanos() / tickNanos;
-        return Math.max(LEAST_SPARE, FULLEST - busy) * PAUSES * tickNanos * usualSpeed / calibration.slowness(server);
+        double busy = profile == null ? 0 : profile.isCutShort() ? 1 : (double) profile.measuredNanos() / tickNanos;
+        double fullest = profiles.values().stream().anyMatch(CostProfile::isCutShort) ? FULLEST_IN_NEED : FULLEST;
+        return Math.max(LEAST_SPARE, fullest - busy) * PAUSES * tickNanos * usualSpeed / calibration.slowness(server);
     }
 }

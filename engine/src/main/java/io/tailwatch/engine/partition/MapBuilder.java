@@ -21,8 +21,8 @@ final class MapBuilder {
     /** The owner of pieces whose server is gone. */
     static final int NOBODY = -1;
 
-    /** A joiner's code is cold and its speed unknown, so it gets the rest of its share with the next map. */
-    private static final double JOINERS_STRAIN = 0.6;
+    /** A joiner's code is cold and its speed unknown, so it gets no more than this with its first map. */
+    private static final double JOINERS_SHARE = 0.6;
 
     /** Pieces {@code from} up to {@code to}, which have one owner. */
     record Run(int from, int to, int owner, double cost) {}
@@ -91,13 +91,13 @@ final class MapBuilder {
             count(piece, 1);
         }
         formerOwners = owners.clone();
-        double[] speeds = IntStream.of(servers)
-                .mapToDouble(server -> 1 / calibration.slowness(server))
-                .toArray();
+        double[] speeds =
+                IntStream.of(servers).mapToDouble(calibration::trustedSpeed).toArray();
         double meanSpeed = Arrays.stream(speeds).average().orElseThrow();
         targets = Arrays.stream(speeds).map(speed -> speed / meanSpeed).toArray();
         ceilings = IntStream.range(0, servers.length)
-                .mapToDouble(index -> targets[index] * (map.includes(servers[index]) ? 1 : JOINERS_STRAIN))
+                .mapToDouble(index ->
+                        map.includes(servers[index]) ? targets[index] : Math.min(targets[index], JOINERS_SHARE))
                 .toArray();
         allowances = IntStream.of(servers)
                 .mapToDouble(server -> loading.allowance(server) / unit)
@@ -124,6 +124,11 @@ final class MapBuilder {
     /** The server's expected time, where 1 is what all would take if balanced. */
     double strain(int server) {
         return loads[server] / targets[server];
+    }
+
+    /** The cost that it would have if all were balanced. */
+    double share(int server) {
+        return targets[server];
     }
 
     /** The cost that it has beyond its share. */

@@ -28,6 +28,7 @@ public final class PathRent {
         List<Piece> dearer = profile.pieces().stream()
                 .map(piece -> new Piece(piece.start(), piece.cost() + each * piece.paths(), piece.paths()))
                 .toList();
-        return new CostProfile(profile.tick(), dearer, (long) ((1 + rent) * (double) profile.measuredNanos()));
+        return new CostProfile(
+                profile.tick(), dearer, (long) ((1 + rent) * (double) profile.measuredNanos()), profile.pace());
     }
 }

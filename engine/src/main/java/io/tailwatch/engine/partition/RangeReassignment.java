@@ -22,10 +22,11 @@ final class RangeReassignment {
                 .sorted(Comparator.comparingDouble(builder::strain))
                 .limit((long) HEIRS_PER_SERVER * lostServers)
                 .toList();
-        // Equal work to load, whatever the heirs hold now: the recovery ends when the slowest heir has its part.
+        double[] parts = parts(builder, heirs);
         double given = 0;
+        double due = 0;
         for (int i = 0; i < heirs.size(); i++) {
-            double due = i == heirs.size() - 1 ? Double.POSITIVE_INFINITY : loading * (i + 1) / heirs.size();
+            due = i == heirs.size() - 1 ? Double.POSITIVE_INFINITY : due + loading * parts[i];
             for (Run lostRun : lostRuns(builder).toList()) {
                 Run part = builder.startByLoading(lostRun, due - given);
                 given += builder.loading(part, MapBuilder.NOBODY);
@@ -35,6 +36,24 @@ final class RangeReassignment {
                 }
             }
         }
+    }
+
+    /**
+     * Each heir's part of the work to load. The recovery ends when the last heir has its paths, so half goes by their speeds. The other half goes
+     * by the time that they have to spare, for the searches after it.
+     */
+    private static double[] parts(MapBuilder builder, List<Integer> heirs) {
+        double speed = heirs.stream().mapToDouble(builder::share).sum();
+        double room = heirs.stream()
+                .mapToDouble(heir -> Math.max(0, builder.room(heir)))
+                .sum();
+        return heirs.stream()
+                .mapToDouble(heir -> {
+                    double bySpeed = builder.share(heir) / speed;
+                    double byRoom = room > 0 ? Math.max(0, builder.room(heir)) / room : bySpeed;
+                    return (bySpeed + byRoom) / 2;
+                })
+                .toArray();
     }
 
     private static Stream<Run> lostRuns(MapBuilder builder) {

@@ -90,6 +90,67 @@ class BalancerTest {
     }
 
     @Test
+    void aServerWhoseSearchesLoseHalfOfItsCoresIsRelievedByTheNextMapAndThenGetsItsShareBack() {
+        City city = new City(6, 18).settled();
+        city.mostLoad = 1.5 * city.mean();
+        city.stretch[2] = 2.2;
+        assertThat(city.busiest()).isGreaterThan(1.7);
+        city.adopt(city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN));
+        assertThat(city.busiest()).isLessThan(1.25);
+        city.settled();
+        city.stretch[2] = 1;
+        city.settled();
+        assertThat(city.loads(city.map)[2] / city.mean()).isGreaterThan(0.8);
+    }
+
+    @Test
+    void oneReportOfAStretchMovesLittleUnlessItCostsResults() {
+        City city = new City(6, 18).settled();
+        city.stretch[2] = 2;
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN))
+                .isEmpty();
+    }
+
+    @Test
+    void aRegionThatIsCutShortIsRelievedThoughItTookNoLongerThanTheOthers() {
+        City city = new City(6, 19).settled();
+        city.mostLoad = 1.1 * city.mean();
+        city.slowness[2] = 1.5;
+        IntStream.range(0, 4).forEach(_ -> city.step());
+        assertThat(city.loads(city.map)[2]).isLessThan(1.05 * city.mostLoad);
+    }
+
+    @Test
+    void aRegionThatIsLoadedTooLateToSearchIsNotTakenForAFastOne() {
+        City city = new City(6, 22).settled();
+        Map<Integer, CostProfile> profiles = city.profiles(city.map);
+        profiles.computeIfPresent(
+                2,
+                (_, profile) -> new CostProfile(
+                        profile.tick(), profile.pieces(), profile.measuredNanos() / 4, new Pace(1, 8, true)));
+        city.adopt(city.balance(profiles, city.map.servers()));
+        assertThat(city.loads(city.map)[2] / city.mean()).isLessThan(0.4);
+    }
+
+    @Test
+    void nothingIsLearntOrMovedWhileAllAreCutShort() {
+        City city = new City(6, 19).settled();
+        city.mostLoad = 0.5 * city.mean();
+        city.noise = 0.3;
+        IntStream.range(0, 10).forEach(_ -> assertThat(city.step()).isZero());
+    }
+
+    @Test
+    void aSlowServerInheritsLess() {
+        City city = new City(6, 20);
+        city.slowness[2] = 3;
+        city.settled().settled().settled();
+        double before = city.loads(city.map)[2];
+        city.adopt(city.balance(city.profiles(city.map), new int[] {0, 1, 2, 3}));
+        assertThat(city.loads(city.map)[2] / before).isLessThan(1.8);
+    }
+
+    @Test
     void doesNotOscillateOnNoisyMeasurementsOrProfilesFromTheMapBefore() {
         City city = new City(10, 2).settled();
         city.noise = 0.03;
@@ -213,6 +274,22 @@ class BalancerTest {
     }
 
     @Test
+    void aJoinerOfBusyServersBeginsWithLittleAndGetsMoreOnlyWhileItKeepsUp() {
+        City city = new City(5, 21).settled().busyFor(0.5);
+        city.adopt(city.balance(city.profiles(city.map), IntStream.range(0, 6).toArray()));
+        double first = city.loads(city.map)[5];
+        assertThat(first / city.mean()).isBetween(0.15, 0.3);
+        for (int step = 0; step < 2; step++) {
+            Map<Integer, CostProfile> profiles = city.profiles(city.map);
+            profiles.computeIfPresent(5, (_, profile) -> profile.at(new Pace(1, 1, true)));
+            city.adopt(city.balance(profiles, city.map.servers()));
+            assertThat(city.loads(city.map)[5]).isLessThan(1.1 * first);
+        }
+        city.settled().settled().settled();
+        assertThat(city.loads(city.map)[5] / city.mean()).isGreaterThan(0.8);
+    }
+
+    @Test
     void aBusyServerIsGivenNoMoreThanItCanLoadInTime() {
         City city = new City(5, 13).settled();
         // A tick is twice what the mean server takes, and each path is dear to load beside what it costs to match.
@@ -321,13 +398,15 @@ class BalancerTest {
     @Test
     void aProfileIsSmallAndKeepsTheTotalAndThePlaces() {
         City city = new City(1, 9);
-        CostProfile profile = Objects.requireNonNull(city.profiles(city.map).get(0));
+        CostProfile profile =
+                Objects.requireNonNull(city.profiles(city.map).get(0)).at(new Pace(1.25, 2.5, true));
         assertThat(profile.encode().length).isLessThan(2000);
         CostProfile decoded = CostProfile.decode(profile.encode());
         assertThat(decoded.pieces().stream().map(CostProfile.Piece::start))
                 .isEqualTo(
                         profile.pieces().stream().map(CostProfile.Piece::start).toList());
         assertThat(decoded.measuredNanos()).isEqualTo(profile.measuredNanos());
+        assertThat(decoded.pace()).isEqualTo(profile.pace());
         assertThat(decoded.predictedNanos() / city.mean()).isBetween(0.998, 1.002);
     }
 
@@ -340,6 +419,11 @@ class BalancerTest {
         final double[] unpredicted = new double[PATHS];
 
         final double[] slowness = new double[40];
+        final double[] stretch = new double[40];
+
+        /** A region with more is cut short. */
+        double mostLoad = Double.POSITIVE_INFINITY;
+
         Balancer balancer = new Balancer();
         final SplittableRandom random;
         RegionMap map;
@@ -357,11 +441,18 @@ class BalancerTest {
                 costs[i] = (float) (random.nextDouble(50, 150) * (i > 20_000 && i < 22_000 ? 50 : 1));
             }
             Arrays.fill(slowness, 1);
+            Arrays.fill(stretch, 1);
             Arrays.fill(unpredicted, 1);
         }
 
         City settled() {
             IntStream.range(0, 4).forEach(_ -> step());
+            return this;
+        }
+
+        /** The part of a tick that the mean server takes. */
+        City busyFor(double part) {
+            balancer = new Balancer(Duration.ofNanos((long) (3 * mean() / part)));
             return this;
         }
 
@@ -413,9 +504,13 @@ class BalancerTest {
                 double load = paths.stream()
                                 .mapToDouble(i -> costs[i] * unpredicted[i])
                                 .sum()
-                        * slowness[server];
-                long measured = (long) (3 * load * (1 + noise * random.nextGaussian()));
-                profiles.put(server, CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured));
+                        * slowness[server]
+                        * stretch[server];
+                long measured = (long) (3 * Math.min(load, mostLoad) * (1 + noise * random.nextGaussian()));
+                profiles.put(
+                        server,
+                        CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured)
+                                .at(new Pace(stretch[server], 1, load > mostLoad)));
             }
             return profiles;
         }
@@ -423,7 +518,8 @@ class BalancerTest {
         double[] loads(RegionMap under) {
             double[] loads = new double[slowness.length];
             IntStream.range(0, PATHS)
-                    .forEach(i -> loads[owner(under, i)] += costs[i] * unpredicted[i] * slowness[owner(under, i)]);
+                    .forEach(i -> loads[owner(under, i)] +=
+                            costs[i] * unpredicted[i] * slowness[owner(under, i)] * stretch[owner(under, i)]);
             return loads;
         }
 

@@ -1,8 +1,10 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.control.steering.Progress;
 import io.tailwatch.control.steering.RegionLoad;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.engine.partition.Pace;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Priority;
@@ -12,6 +14,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,12 @@ final class TickMeter {
 
     /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
     private static final int STRETCH_TICKS = 15;
+
+    /** The balancer smooths the reports itself, and must hear of a large change soon. */
+    private static final int PACE_TICKS = 5;
+
+    /** Of a region that is loaded too late to search at all. */
+    private static final int MOST_LATENESS = 8;
 
     /** Longer than the usual interval between scrapes. */
     private static final long PROBLEM_MILLIS = 20_000;
@@ -83,7 +92,8 @@ final class TickMeter {
         double tickMillis = (double) parts.config().schedule().tickMillis();
         double percent = recent().reversed().stream()
                 .limit(Cadence.TICKS_PER_REPORT)
-                .mapToDouble(stats -> 100 * Math.min(1, wallMillis(stats.matchCpuMs()) / tickMillis))
+                .mapToDouble(stats ->
+                        100 * Math.min(1, wallMillis(stats.matchCpuMs(), stretchOver(STRETCH_TICKS)) / tickMillis))
                 .average()
                 .orElseThrow();
         new RegionLoad(
@@ -93,9 +103,17 @@ final class TickMeter {
     }
 
     /** How long that much matching takes on this server, with all of its threads. */
-    private double wallMillis(double cpuMillis) {
-        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
+    private double wallMillis(double cpuMillis, double stretch) {
         return cpuMillis * stretch / parts.platform().width(Priority.MATCHING);
+    }
+
+    private double stretchOver(int ticks) {
+        return median(stretches.reversed().stream().limit(ticks));
+    }
+
+    private static double median(Stream<Double> values) {
+        List<Double> sorted = values.sorted().toList();
+        return sorted.isEmpty() ? 0 : sorted.get(sorted.size() / 2);
     }
 
     List<String> problems() {
@@ -117,21 +135,35 @@ final class TickMeter {
             stretches.remove();
         }
         if (Cadence.reportsAfter(held.tick()) || skipped) {
-            reports.accept(region.profile(
-                    nanosPerTick(held.map().number()),
-                    parts.config().partition().equals("count")));
+            Pace pace = pace();
+            boolean byCount = parts.config().partition().equals("count");
+            CostProfile profile = region.profile(nanosPerTick(held.map().number(), pace.stretch()), byCount);
+            reports.accept(byCount ? profile : profile.at(pace));
         }
     }
 
+    private Pace pace() {
+        double allowed = (double) parts.config().schedule().searchMillis();
+        double loaded = parts.clock().manual()
+                ? 0
+                : median(recent().reversed().stream().limit(PACE_TICKS).map(stats -> (double) stats.loadedMs()));
+        return new Pace(
+                stretchOver(PACE_TICKS),
+                allowed / Math.clamp(allowed - loaded, allowed / MOST_LATENESS, allowed),
+                Progress.of(parts.liveness(), parts.peers().self()).overloaded());
+    }
+
     /** The time that this server needs for a tick of that map, with all of its threads; 0 if it is too early to say. */
-    private long nanosPerTick(long map) {
+    private long nanosPerTick(long map, double stretch) {
         // Some ticks of an epoch are dearer than others, but they are the same ones on every server.
         DoubleSummaryStatistics cpuMs = recent().reversed().stream()
                 .limit(Cadence.TICKS_PER_REPORT)
                 .filter(stats -> stats.map() == map)
                 .mapToDouble(TickStats::matchCpuMs)
                 .summaryStatistics();
-        return cpuMs.getCount() < LEAST_TIMED_TICKS ? 0 : (long) (wallMillis(cpuMs.getAverage()) * NANOS_PER_MILLI);
+        return cpuMs.getCount() < LEAST_TIMED_TICKS
+                ? 0
+                : (long) (wallMillis(cpuMs.getAverage(), stretch) * NANOS_PER_MILLI);
     }
 
     synchronized List<TickStats> recent() {

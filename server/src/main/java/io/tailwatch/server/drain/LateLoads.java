@@ -3,10 +3,11 @@ package io.tailwatch.server.drain;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.server.trace.TraceNews;
+import io.tailwatch.transport.Drain.Cause;
 import java.util.List;
 import java.util.Map;
 
-/** Whether this server's region is often loaded far later than the others, while they have the time to take it over. */
+/** Whether this server's region is often loaded far later than the others, while their searches end early. */
 final class LateLoads {
     private static final int KEPT_TICKS = 5;
     private static final int LATE_TICKS = 3;
@@ -23,7 +24,7 @@ final class LateLoads {
     private int late;
 
     private int easy;
-    private int busy;
+    private Finding latest = Finding.NONE;
 
     LateLoads(TraceNews news) {
         this.news = news;
@@ -44,12 +45,16 @@ final class LateLoads {
         // A region that is far behind skips ticks.
         boolean hasRegion =
                 news.own(tick).containsKey(Step.START) || news.own(tick + 1).containsKey(Step.START);
-        boolean isLate = hasRegion
-                && end(Step.LOAD, news.own(tick))
-                        >= Math.max(schedule.tickMillis() / 2, LATER_BY * median(Step.LOAD, regions));
+        long own = end(Step.LOAD, news.own(tick));
+        long usual = median(Step.LOAD, regions);
+        boolean isLate = hasRegion && own >= Math.max(schedule.tickMillis() / 2, LATER_BY * usual);
         late = shifted(late, isLate);
-        Map<Step, Long> own = news.own(tick);
-        busy = shifted(busy, own.containsKey(Step.START) && end(Step.SEARCH, own) >= schedule.tickMillis() / 4);
+        if (isLate) {
+            latest = new Finding(
+                    Cause.SLOW_REGION,
+                    (double) own,
+                    "its paths were loaded " + own + " ms after the close, and the others' after " + usual);
+        }
         easy = shifted(easy, median(Step.SEARCH, regions) <= schedule.searchMillis() * 3 / 4);
     }
 
@@ -57,12 +62,12 @@ final class LateLoads {
         return Integer.bitCount(late) >= LATE_TICKS;
     }
 
-    /** Whether its searches have all ended so early that a slow host does no harm. */
-    boolean hasTimeToSpare() {
-        return busy == 0;
+    /** Of the last tick that was late. */
+    Finding finding() {
+        return latest;
     }
 
-    boolean othersHaveTime() {
+    boolean othersAreEarly() {
         return Integer.bitCount(easy) > KEPT_TICKS / 2;
     }
 

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -78,24 +77,26 @@ final class Slowness {
     }
 
     /** Called many times a second. */
-    Optional<Symptom> review(BooleanSupplier leads) {
+    Finding review(BooleanSupplier leads) {
         sample();
         tell();
         return SYMPTOMS.stream()
                 .filter(symptom -> liveness.hasMajority() && isSlow(symptom, leads))
-                .findFirst();
+                .findFirst()
+                .map(this::finding)
+                .orElse(Finding.NONE);
     }
 
-    /** For the log. */
-    String describe() {
-        return SYMPTOMS.stream()
-                .map(symptom -> String.format(
-                        Locale.ROOT,
-                        "%s %.0f ms (others under %.0f)",
-                        symptom.name().toLowerCase(Locale.ROOT),
-                        waitsFor(symptom).mean(),
-                        Math.max(RecentWaits.LEAST_TOLD_MILLIS, usualMillis(symptom))))
-                .collect(Collectors.joining(", ", "it waits for its ", ""));
+    private Finding finding(Symptom symptom) {
+        double wait = waitsFor(symptom).mean();
+        String evidence = String.format(
+                Locale.ROOT,
+                "it waited %.0f ms for its %s, and the others under %.0f",
+                wait,
+                symptom == Symptom.LOSS ? "lost packets" : symptom.name().toLowerCase(Locale.ROOT),
+                Math.max(RecentWaits.LEAST_TOLD_MILLIS, usualMillis(symptom)));
+        // A region needs little of the disk.
+        return new Finding(symptom.cause, symptom == Symptom.DISK ? 0 : wait, evidence);
     }
 
     private boolean isStarting() {
@@ -162,7 +163,10 @@ final class Slowness {
         return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);
     }
 
-    /** A bound on the waits of all other servers but those that are known to be sick, and the few that may be too. */
+    /**
+     * A bound on the waits of all other servers but those that are known to be sick, and the few that may be too. One that is sick already stays
+     * so beside the typical server, since it gets no better when a few others fall sick.
+     */
     private double usualMillis(Symptom symptom) {
         List<Member> members = liveness.members();
         Map<Boolean, List<Integer>> bySickness = members.stream()
@@ -171,12 +175,14 @@ final class Slowness {
                 .collect(Collectors.partitioningBy(
                         server -> Drain.of(liveness, server).cause().isSickness()));
         int sick = bySickness.getOrDefault(true, List.of()).size();
-        return bySickness.getOrDefault(false, List.of()).stream()
+        List<Integer> well = bySickness.getOrDefault(false, List.of());
+        int half = Drain.of(liveness, self).cause() == symptom.cause ? Math.max(0, well.size() - 1) / 2 : 0;
+        return well.stream()
                 .map(server -> liveness.announced(server, SUBJECT)
                         .map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)])
                         .orElse(0))
                 .sorted(Comparator.reverseOrder())
-                .skip(Math.max(0, mostAtOnce(members.size()) - 1 - sick))
+                .skip(Math.max(half, mostAtOnce(members.size()) - 1 - sick))
                 .findFirst()
                 .map(level -> Math.scalb(1.0, level))
                 .orElse(sick > 0 ? 0 : Double.POSITIVE_INFINITY);

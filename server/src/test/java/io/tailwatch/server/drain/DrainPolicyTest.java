@@ -54,10 +54,18 @@ class DrainPolicyTest {
         assertThat(after(600, Cause.NONE)).isEqualTo(Drain.NONE);
     }
 
+    @Test
+    void theEvidenceIsOfTheCauseThatIsNamedAndOutlastsIt() {
+        after(1, Cause.SLOW_LINK);
+        after(1, Cause.SLOW_DISK);
+        assertThat(after(5, Cause.NONE).cause()).isEqualTo(Cause.SLOW_LINK);
+        assertThat(drainPolicy.evidence()).isEqualTo(Cause.SLOW_LINK.label());
+    }
+
     private Drain after(int seconds, Cause seen) {
         Drain drain = Drain.NONE;
         for (long end = now + 1000L * seconds; now < end; now += STEP_MILLIS) {
-            drain = drainPolicy.review(seen, now);
+            drain = drainPolicy.review(new Finding(seen, 0, seen.label()), now);
         }
         return drain;
     }

@@ -6,13 +6,13 @@ import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.Membership;
+import io.tailwatch.control.steering.RegionLoad;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.runtime.MachineTime;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.runtime.TickTrace.Step;
@@ -21,6 +21,7 @@ import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Drain.Work;
+import io.tailwatch.transport.Liveness;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,10 +31,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What ten servers give up when their hosts take their time or their regions are late. */
+/** What ten servers give up when their regions are late or their links slow, by the time that the others have. */
 class LateServerTest {
     private static final int SERVERS = 10;
     private static final int TICKS = 40;
@@ -42,49 +44,14 @@ class LateServerTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(0)));
     private final Loop world = time.newLoop("world");
     private final Map<String, byte[]> told = new HashMap<>();
-    private IntUnaryOperator stolenPercent = _ -> 5;
+    private int busyPercent = 30;
+    private final long[] linkMillis = new long[SERVERS];
     private IntUnaryOperator loadedAt = _ -> 200;
     private int searchMillis = 200;
     private int leadsLate = -1;
-    private List<MapPlan> plans = List.of();
+    private List<MapPlan> plans =
+            List.of(new MapPlan(0, RegionMap.even(1, IntStream.range(0, SERVERS).toArray())));
     private int catchesUp = -1;
-
-    @Test
-    void aServerThatLosesHalfOfItsTimeToItsHostGivesUpAllButItsReplicas() {
-        stolenPercent = server -> server == 4 ? 50 : 5;
-        assertThat(givenUp()).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
-    }
-
-    @Test
-    void itKeepsEverythingWhileItHasTimeToSpareAllTheSame() {
-        stolenPercent = server -> server == 4 ? 50 : 5;
-        loadedAt = _ -> 30;
-        searchMillis = 30;
-
-        assertThat(givenUp()).isEmpty();
-    }
-
-    @Test
-    void itKeepsItsRegionWhileTheOthersHaveNoTimeForIt() {
-        stolenPercent = server -> server == 4 ? 50 : 5;
-        searchMillis = 550;
-        assertThat(givenUp()).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
-    }
-
-    @Test
-    void nothingMovesWhenAllHostsTakeAsMuch() {
-        stolenPercent = server -> 30 + 3 * server;
-        assertThat(givenUp()).isEmpty();
-    }
-
-    @Test
-    void norFromASmallTeamWhoseServersAllLoseMoreForBeingBusier() {
-        plans = List.of(
-                new MapPlan(0, RegionMap.even(1, IntStream.range(0, 7).toArray())),
-                new MapPlan(0, RegionMap.even(2, new int[] {7, 8, 9}), 1));
-        stolenPercent = server -> server == 4 ? 60 : server >= 7 ? 45 : 15;
-        assertThat(givenUp()).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
-    }
 
     @Test
     void aServerThatIsCatchingUpLeadsNothing() {
@@ -100,14 +67,96 @@ class LateServerTest {
 
     @Test
     void itGoesFromAServerThatAlsoLeadsLate() {
-        loadedAt = server -> server == 4 ? 700 : 200;
-        leadsLate = 4;
+        makeLate();
         assertThat(givenUp()).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
     }
 
-    private Map<Integer, Set<Work>> givenUp() {
+    @Test
+    void itStaysWhileTheOthersSearchesEndLate() {
+        makeLate();
+        searchMillis = 550;
+        assertThat(givenUp()).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
+    }
+
+    @Test
+    void itStaysWhileTheOthersWouldHaveNoTimeForIt() {
+        makeLate();
+        busyPercent = 48;
+        assertThat(givenUp()).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
+    }
+
+    @Test
+    void teamsThatCouldMergeHaveTheTime() {
+        makeLate();
+        busyPercent = 70;
+        plans = List.of(
+                new MapPlan(0, RegionMap.even(1, IntStream.range(0, 7).toArray())),
+                new MapPlan(0, RegionMap.even(2, new int[] {7, 8, 9}), 1));
+        assertThat(givenUp()).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+    }
+
+    @Test
+    void itReturnsOnlyOnceTheOthersAreShortOfTime() {
+        makeLate();
+        startAll();
+        assertThat(givenUpAfter(20_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+        busyPercent = 55;
+        assertThat(givenUpAfter(8_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+        busyPercent = 80;
+        assertThat(givenUpAfter(5_000)).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
+    }
+
+    @Test
+    void aSlowLinkCostsItsRegionAtOnceIfTheOthersHaveTime() {
+        startAll();
+        var _ = givenUpAfter(12_000);
+        linkMillis[4] = 200;
+        assertThat(givenUpAfter(1_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+        linkMillis[4] = 0;
+        assertThat(givenUpAfter(8_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+    }
+
+    @Test
+    void otherwiseOnlyIfItLastsAndNotForLong() {
+        busyPercent = 80;
+        startAll();
+        var _ = givenUpAfter(12_000);
+        linkMillis[4] = 200;
+        assertThat(givenUpAfter(2_000)).isEqualTo(Map.of(4, Set.of(Work.LEADS)));
+        assertThat(givenUpAfter(1_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+        assertThat(givenUpAfter(10_000)).isEqualTo(Map.of(4, ALL_BUT_REPLICAS));
+        linkMillis[4] = 0;
+        assertThat(givenUpAfter(3_000)).isEmpty();
+    }
+
+    @Test
+    void theSlowestTakesThePlaceOfALessSlowOne() {
+        startAll();
+        var _ = givenUpAfter(10_000);
+        for (int server : new int[] {0, 1, 4}) {
+            var _ = givenUpAfter(3_000);
+            linkMillis[server] = server == 4 ? 600 : 100;
+        }
+        assertThat(givenUpAfter(6_000))
+                .isEqualTo(Map.of(0, ALL_BUT_REPLICAS, 1, Set.of(Work.LEADS), 4, ALL_BUT_REPLICAS));
+    }
+
+    private void makeLate() {
+        loadedAt = server -> server == 4 ? 700 : 200;
+        leadsLate = 4;
+    }
+
+    private void startAll() {
         IntStream.range(0, SERVERS).forEach(this::start);
-        time.advance(Duration.ofSeconds(TICKS - 1));
+    }
+
+    private Map<Integer, Set<Work>> givenUp() {
+        startAll();
+        return givenUpAfter(1000 * (TICKS - 1));
+    }
+
+    private Map<Integer, Set<Work>> givenUpAfter(long millis) {
+        time.advance(Duration.ofMillis(millis));
         Map<Integer, Set<Work>> given = new HashMap<>();
         for (int server = 0; server < SERVERS; server++) {
             given.put(
@@ -134,8 +183,8 @@ class LateServerTest {
         new Drainer(new Drainer.Parts(
                         server,
                         1,
-                        platform(server, trace),
-                        view,
+                        changed(Platform.class, time, "trace", () -> trace),
+                        changed(Liveness.class, view, "linkDelayMillis", () -> linkMillis[server]),
                         new SoleVoter(0, 2),
                         new TickClock(Schedule.WALL, view),
                         () -> state,
@@ -148,6 +197,7 @@ class LateServerTest {
         world.after(
                 Duration.ofMillis(95L * server),
                 () -> world.every(Duration.ofSeconds(1), new TraceNews(trace, view, Schedule.WALL)::tell));
+        world.every(Duration.ofMillis(100), () -> new RegionLoad(busyPercent, true).announce(view));
         int loaded = loadedAt.applyAsInt(server);
         Map<Step, Integer> ends = Map.of(
                 Step.START,
@@ -163,16 +213,11 @@ class LateServerTest {
                         world.after(Duration.ofMillis(1000L * tick + end), () -> trace.mark(step, tick))));
     }
 
-    private Platform platform(int server, TickTrace trace) {
-        long startMillis = time.wall().millis();
-        return (Platform) Proxy.newProxyInstance(
-                Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
-                    long all = (time.wall().millis() - startMillis) / 4;
-                    return switch (method.getName()) {
-                        case "trace" -> trace;
-                        case "machineTime" -> new MachineTime(all, all * stolenPercent.applyAsInt(server) / 100);
-                        default -> method.invoke(time, arguments);
-                    };
-                });
+    private static <T> T changed(Class<T> type, T original, String name, Supplier<Object> answer) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) ->
+                        method.getName().equals(name) ? answer.get() : method.invoke(original, arguments)));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.trace.HealthyView;
 import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Drain.Cause;
 import io.tailwatch.transport.Liveness;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -22,7 +23,7 @@ class SlownessTest {
     private static final int STEP_MILLIS = 50;
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
-    private final Set<Symptom> seen = EnumSet.noneOf(Symptom.class);
+    private final Set<Cause> seen = EnumSet.noneOf(Cause.class);
     private long wantedNanos;
     private long gotNanos;
     private long linkDelayMillis;
@@ -51,7 +52,7 @@ class SlownessTest {
 
         run(600, CORES, CORES / 6.0);
 
-        assertThat(seen).containsExactly(Symptom.CORES);
+        assertThat(seen).containsExactly(Cause.SLOW_CORES);
     }
 
     @Test
@@ -61,7 +62,7 @@ class SlownessTest {
 
         linkDelayMillis = 150;
         run(600, 0, 0.1);
-        assertThat(seen).containsExactly(Symptom.LINK);
+        assertThat(seen).containsExactly(Cause.SLOW_LINK);
     }
 
     @Test
@@ -70,7 +71,7 @@ class SlownessTest {
 
         run(11_000, 0, 0.1);
 
-        assertThat(seen).containsExactly(Symptom.LINK);
+        assertThat(seen).containsExactly(Cause.SLOW_LINK);
     }
 
     private void run(int millis, double coresWanted, double coresGot) {
@@ -83,7 +84,10 @@ class SlownessTest {
         time.advance(Duration.ofMillis(millis));
         wantedNanos += (long) (coresWanted * millis * 1e6);
         gotNanos += (long) (coresGot * millis * 1e6);
-        slowness.review(() -> true).ifPresent(seen::add);
+        Cause cause = slowness.review(() -> true).cause();
+        if (cause != Cause.NONE) {
+            seen.add(cause);
+        }
     }
 
     private <T> T changed(Class<T> type, T original) {
