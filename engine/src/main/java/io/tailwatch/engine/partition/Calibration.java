@@ -30,6 +30,7 @@ final class Calibration {
 
     private final Map<Integer, Double> cpuTimes = new HashMap<>();
     private final Map<Integer, Long> learntTicks = new HashMap<>();
+    private final Map<Integer, Boolean> wereCutShort = new HashMap<>();
     private final Handicaps handicaps = new Handicaps();
     private final SlowStart slowStart;
 
@@ -81,8 +82,9 @@ final class Calibration {
         cpuTimes.keySet().retainAll(latest.keySet());
         if (withCpuTimes) {
             learnCpuTimes(wholeAndTimed(fresh));
+            relieve(fresh);
         }
-        relieve(fresh);
+        fresh.forEach((server, profile) -> wereCutShort.put(server, profile.isCutShort()));
     }
 
     private void learnCpuTimes(Map<Integer, CostProfile> fresh) {
@@ -108,11 +110,11 @@ final class Calibration {
         cpuTimes.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
     }
 
-    /** A region that is cut short takes no longer than the others, however much it lacks. Until work has moved, its next report adds nothing. */
+    /** A region that is cut short takes no longer than the others, however much it lacks. It takes two reports to tell, since a move cuts its takers short for a few ticks. */
     private void relieve(Map<Integer, CostProfile> fresh) {
         double least = LEAST_SHORTFALL * usualTime(fresh);
         fresh.forEach((server, profile) -> {
-            if (profile.isCutShort()) {
+            if (profile.isCutShort() && wereCutShort.getOrDefault(server, false)) {
                 double most = Math.max(1, MAX_SLOWNESS / slowness(server));
                 handicaps.raise(server, Math.clamp(least / expectedTime(server, profile), 1, most));
             }

@@ -8,14 +8,11 @@ import java.util.Map;
  * large change can be followed at once. See journal/shares-by-time.md.
  */
 final class Handicaps {
-    /** Healthy servers differ by this factor from one report to the next. */
-    private static final double NOISE = 1.3;
+    /** Less has mostly passed by the time that a map starts, and the move then costs more than it saves. */
+    private static final double SICK = 2;
 
-    private static final double GAIN_FOR_NOISE = 0.15;
-    private static final double GAIN_FOR_A_RISE = 0.8;
-
-    /** A server that is given too much again loses results, and one that waits for its share seldom does. */
-    private static final double GAIN_FOR_A_FALL = 0.4;
+    private static final double USUAL_GAIN = 0.2;
+    private static final double GAIN_WHEN_SICK = 0.8;
 
     private final Map<Integer, Double> learnt = new HashMap<>();
 
@@ -38,13 +35,7 @@ final class Handicaps {
                 fresh.values().stream().map(profile -> profile.pace().handicap()), 1);
         fresh.forEach((server, profile) -> {
             double error = profile.pace().handicap() / usual / of(server);
-            // Single reports are far off now and then, so a rise must be costing results, and a fall must undo one.
-            double gain = GAIN_FOR_NOISE;
-            if (error > NOISE && profile.isCutShort()) {
-                gain = GAIN_FOR_A_RISE;
-            } else if (error < 1 / NOISE && of(server) > NOISE) {
-                gain = GAIN_FOR_A_FALL;
-            }
+            double gain = error > SICK && profile.isCutShort() ? GAIN_WHEN_SICK : USUAL_GAIN;
             raise(server, Math.pow(error, gain));
         });
     }

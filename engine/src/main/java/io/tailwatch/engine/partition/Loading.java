@@ -17,9 +17,6 @@ final class Loading {
     /** The part of a tick that may be filled with matching and loading together. */
     private static final double FULLEST = 0.7;
 
-    /** The same while another region loses results for want of time. */
-    private static final double FULLEST_IN_NEED = 0.9;
-
     /** Even a full server takes a little, or a cluster that is busy everywhere could never be levelled. */
     private static final double LEAST_SPARE = 0.05;
 
@@ -53,7 +50,6 @@ final class Loading {
     double allowance(int server) {
         CostProfile profile = profiles.get(server);
         double busy = profile == null ? 0 : profile.isCutShort() ? 1 : (double) profile.measuredNanos() / tickNanos;
-        double fullest = profiles.values().stream().anyMatch(CostProfile::isCutShort) ? FULLEST_IN_NEED : FULLEST;
-        return Math.max(LEAST_SPARE, fullest - busy) * PAUSES * tickNanos * usualSpeed / calibration.slowness(server);
+        return Math.max(LEAST_SPARE, FULLEST - busy) * PAUSES * tickNanos * usualSpeed / calibration.slowness(server);
     }
 }

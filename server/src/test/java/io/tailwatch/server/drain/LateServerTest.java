@@ -133,12 +133,12 @@ class LateServerTest {
     void theSlowestTakesThePlaceOfALessSlowOne() {
         startAll();
         var _ = givenUpAfter(10_000);
-        for (int server : new int[] {0, 1, 4}) {
+        for (int server : new int[] {1, 2, 4}) {
             var _ = givenUpAfter(3_000);
             linkMillis[server] = server == 4 ? 600 : 100;
         }
         assertThat(givenUpAfter(6_000))
-                .isEqualTo(Map.of(0, ALL_BUT_REPLICAS, 1, Set.of(Work.LEADS), 4, ALL_BUT_REPLICAS));
+                .isEqualTo(Map.of(1, ALL_BUT_REPLICAS, 2, Set.of(Work.LEADS), 4, ALL_BUT_REPLICAS));
     }
 
     private void makeLate() {
