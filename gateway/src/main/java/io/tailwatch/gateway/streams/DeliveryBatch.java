@@ -44,7 +44,15 @@ final class DeliveryBatch implements EventMaker.Batch {
     private final List<Parcel> pending = new ArrayList<>();
     private List<TickResults> ticks = List.of();
     private Loop.Timer earlyLookUp = () -> {};
-    private Loop.Timer lastMoment = () -> {};
+    private Loop.Timer lastRounds = () -> {};
+
+    /** When it stops waiting, if it is held to its deadline. */
+    private long lastMomentMillis = Long.MAX_VALUE;
+
+    private boolean isLastMomentNear;
+
+    /** Whether its streams were open at the close, and there is still time to serve them by the deadline. */
+    private boolean isFollowed;
 
     /** How many results were in when pieces were last cut. */
     private int cutAt;
@@ -80,6 +88,11 @@ final class DeliveryBatch implements EventMaker.Batch {
     }
 
     void start(List<Subscriber> streams, int mostTicks, Admission admission) {
+        Schedule schedule = parts.schedule();
+        long close = schedule.closeMillis(fromTick);
+        isFollowed = !schedule.manual()
+                && startMillis <= outbox.lastWrites.lastMomentMillis(fromTick) - schedule.tickMillis() / 10
+                && streams.stream().allMatch(stream -> stream.openedMillis <= close);
         compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
             if (!admission.admits(order)) {
                 order.shares().forEach(DeliveryBatch::tellStreams);
@@ -93,9 +106,11 @@ final class DeliveryBatch implements EventMaker.Batch {
             if (lost) {
                 ticks.forEach(TickResults::end);
             } else if (order.queries().size() > 0) {
+                if (isPunctual()) {
+                    stopWaitingInTime();
+                }
                 parts.source().collect(ticks, this::release);
                 lookUpNamesEarly();
-                stopWaitingInTime();
             }
             release();
         });
@@ -144,24 +159,23 @@ final class DeliveryBatch implements EventMaker.Batch {
                 names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, mayHold, done));
     }
 
-    /** With most results missing it may be this server that is cut off, and there would be little to save. */
     private void stopWaitingInTime() {
-        long last = outbox.lastWrites.lastMomentMillis(fromTick);
-        if (isPunctual() && last < parts.schedule().cutoffMillis(fromTick) && !pending.isEmpty()) {
-            lastMoment = parts.loop()
-                    .after(Duration.ofMillis(Math.max(0, last - parts.liveness().nowMillis())), () -> {
-                        if (ticks.getFirst().answeredCount() > ticks.getFirst().openCount()) {
-                            ticks.getFirst().end();
-                            release();
-                        }
-                    });
-        }
+        lastMomentMillis = outbox.lastWrites.lastMomentMillis(fromTick);
+        ticks.getFirst().wantBy(lastMomentMillis, isFollowed);
+        long wait = lastMomentMillis
+                - parts.schedule().tickMillis() / 4
+                - parts.liveness().nowMillis();
+        lastRounds = parts.loop().after(Duration.ofMillis(Math.max(0, wait)), () -> {
+            isLastMomentNear = true;
+            release();
+        });
     }
 
-    /** A batch that began in good time is held to its deadline. Any other may be a resume, which is owed what others have had. */
+    /** A batch that began in good time, or whose streams have only slipped, is held to its deadline. Any other may be a resume, which is owed what others have had. */
     private boolean isPunctual() {
         Schedule schedule = parts.schedule();
-        return !schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2;
+        return isFollowed
+                || (!schedule.manual() && startMillis <= schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 2);
     }
 
     @Override
@@ -180,9 +194,12 @@ final class DeliveryBatch implements EventMaker.Batch {
             return;
         }
         TickResults first = ticks.getFirst();
-        // Each round of pieces takes half of what was left, so a few leave little for the last.
-        boolean cuts =
-                isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, first.openCount());
+        // Each round of pieces takes half of what was left, so a few leave little for the last. Under overload half may
+        // never come.
+        int round = Math.min(
+                first.openCount(),
+                isLastMomentNear ? (first.answeredCount() + first.openCount()) / 8 : Integer.MAX_VALUE);
+        boolean cuts = isPunctual() && ticks.size() == 1 && first.answeredCount() - cutAt >= Math.max(1, round);
         cutAt = cuts ? first.answeredCount() : cutAt;
         List<Load> loads = new ArrayList<>();
         int left = 0;
@@ -205,7 +222,7 @@ final class DeliveryBatch implements EventMaker.Batch {
         if (pending.isEmpty()) {
             releasedMillis = parts.liveness().nowMillis();
             earlyLookUp.cancel();
-            lastMoment.cancel();
+            lastRounds.cancel();
             stepsEnded(1);
         }
     }
@@ -295,7 +312,9 @@ final class DeliveryBatch implements EventMaker.Batch {
         steps -= count;
         if (steps == 0) {
             if (isPunctual() && !ticks.isEmpty()) {
-                outbox.lastWrites.note(fromTick, parts.liveness().nowMillis() - releasedMillis);
+                // On busy cores the last moment itself comes late.
+                outbox.lastWrites.note(
+                        fromTick, parts.liveness().nowMillis() - Math.min(releasedMillis, lastMomentMillis));
             }
             onEnd.run();
         }

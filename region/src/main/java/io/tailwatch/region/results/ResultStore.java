@@ -14,7 +14,6 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,10 +68,9 @@ public final class ResultStore {
     private final PartCache cache;
     private final AwaitedResults awaited;
     private final ResultCopies copies;
+    private final DeliveryTimes times;
+    private final KeptLists lists;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
-
-    /** By fetch, for as long as it waits, so that a gateway sends its list once for all the parts. */
-    private final Map<Long, QueryKeys> lists = new HashMap<>();
 
     /** By their first ticks. */
     private final TreeMap<Long, Silence> silences = new TreeMap<>();
@@ -92,7 +90,9 @@ public final class ResultStore {
         loop = platform.newLoop("results");
         cache = new PartCache(platform, loop, space);
         awaited = new AwaitedResults(liveness);
-        copies = new ResultCopies(platform, loop, peers, liveness, cache, backupHolders, this::answerWaiters);
+        times = new DeliveryTimes(platform::nanos);
+        lists = new KeptLists(loop);
+        copies = new ResultCopies(platform, loop, peers, liveness, cache, times, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
             ResultRequest decoded = ResultRequest.decode(request);
@@ -110,14 +110,10 @@ public final class ResultStore {
     public ResultOutlet begin(RegionView searched, int queries, boolean whole, long positions, boolean hasNames) {
         loop.execute(() -> expectedTick = searched.tick());
         return new ResultOutlet(
-                searched,
-                self,
-                copies.newSearch(),
-                queries,
-                whole,
-                positions,
-                hasNames,
-                (label, runs) -> loop.execute(() -> keep(label, runs)));
+                searched, self, copies.newSearch(), queries, whole, positions, hasNames, (label, runs) -> {
+                    long cutNanos = platform.nanos();
+                    loop.execute(() -> keep(label, runs, cutNanos));
+                });
     }
 
     /** For a search that is over already. */
@@ -134,8 +130,8 @@ public final class ResultStore {
         outlet.end(complete);
     }
 
-    private void keep(Part.Label label, List<ResultRun> runs) {
-        copies.keepNew(label, runs);
+    private void keep(Part.Label label, List<ResultRun> runs, long cutNanos) {
+        copies.keepNew(label, runs, cutNanos);
         expectedTick = label.last() && expectedTick == label.tick() ? NO_TICK : expectedTick;
         answerWaiters();
     }
@@ -151,6 +147,10 @@ public final class ResultStore {
         });
     }
 
+    public DeliveryTimes times() {
+        return times;
+    }
+
     public List<String> problems() {
         return cache.problems().toList();
     }
@@ -163,17 +163,14 @@ public final class ResultStore {
         return cache.fileBytes();
     }
 
-    /** A request for a list that is not here gets no parts, and so its gateway sends the list again. */
     private void take(ResultRequest request, CompletableFuture<byte[]> reply) {
-        QueryKeys queries = request.queries() != null ? request.queries() : lists.get(request.fetch());
+        times.noteRequest(request.fromTick(), request.gateway());
+        QueryKeys queries = lists.wantedBy(request);
         if (queries == null) {
-            answer(new Waiter(request, QueryKeys.ALL, reply), List.of());
-            return;
+            reply.complete(ResultReply.LACKS_THE_LIST);
+        } else {
+            serve(new Waiter(request, queries, reply));
         }
-        if (request.waitMillis() > 0 && lists.put(request.fetch(), queries) == null) {
-            loop.after(Duration.ofMillis(request.waitMillis()), () -> lists.remove(request.fetch()));
-        }
-        serve(new Waiter(request, queries, reply));
     }
 
     private void serve(Waiter waiter) {
@@ -230,6 +227,7 @@ public final class ResultStore {
                         1,
                         Coverage.SILENCE,
                         silence.getValue().isWhole.test(tick),
+                        false,
                         0,
                         false);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_BACKUP_HOLDER));

@@ -34,6 +34,8 @@ public final class TickResults {
         }
     }
 
+    static final long NO_LAST_MOMENT = Long.MAX_VALUE;
+
     private static final int LOOKED_UP_TOGETHER = 64;
 
     /** A record with the most matches, and every number at its longest, takes under 3,000 bytes. */
@@ -56,11 +58,14 @@ public final class TickResults {
     private final BitSet ofCompleteMaps = new BitSet();
 
     private List<List<Integer>> teams = List.of();
+    private long lastMomentMillis = NO_LAST_MOMENT;
 
     private int answeredCount;
     private int recordCount;
     private int givenUpCount;
     private boolean everyRegionWhole;
+    private boolean anyLeftOut;
+    private boolean isFollowed;
     private boolean ended;
     private boolean putOff;
     private volatile long positions = FeedEvent.UNCOUNTED;
@@ -92,6 +97,24 @@ public final class TickResults {
 
     public long[] queries() {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
+    }
+
+    /**
+     * Its events would be late if it were ended after this time. Only before collecting begins.
+     *
+     * @param followed whether all of its streams were open when it closed, so that none is a subscriber's return
+     */
+    public void wantBy(long millis, boolean followed) {
+        lastMomentMillis = millis;
+        isFollowed = followed;
+    }
+
+    boolean isFollowed() {
+        return isFollowed;
+    }
+
+    long lastMomentMillis() {
+        return lastMomentMillis;
     }
 
     /** Names the servers of each team that does the tick, as far as this server knows. */
@@ -131,7 +154,8 @@ public final class TickResults {
             if (isLastOf(completeRegions, last) || (last.search() == Part.SILENCE)) {
                 ofCompleteMaps.or(Objects.requireNonNull(completeRegions.get(last.coverage())));
             }
-            everyRegionWhole |= last.whole() && isLastOf(wholeRegions, last);
+            everyRegionWhole |= last.whole() && !last.leavesOut() && isLastOf(wholeRegions, last);
+            anyLeftOut |= last.leavesOut();
         }
     }
 
@@ -238,7 +262,7 @@ public final class TickResults {
     }
 
     boolean hasGivenUp() {
-        return givenUpCount > 0;
+        return givenUpCount > 0 || (anyLeftOut && !everyRegionWhole && recordCount < queries.size());
     }
 
     long[] openQueries() {
