@@ -49,7 +49,7 @@ final class Loading {
     /** What the server can load for one map without making a result late. No limit while nothing has been measured. */
     double allowance(int server) {
         CostProfile profile = profiles.get(server);
-        double busy = profile == null ? 0 : (double) profile.measuredNanos() / tickNanos;
+        double busy = profile == null ? 0 : profile.isCutShort() ? 1 : (double) profile.measuredNanos() / tickNanos;
         return Math.max(LEAST_SPARE, FULLEST - busy) * PAUSES * tickNanos * usualSpeed / calibration.slowness(server);
     }
 }
