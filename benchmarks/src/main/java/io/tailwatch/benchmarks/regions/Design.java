@@ -20,6 +20,10 @@ interface Design {
         final LongAdder resultDigest = new LongAdder();
         long pathBytes;
         long serveNanos;
+
+        /** The part of all servers' time after the close in which they load paths. */
+        long loadNanos;
+
         long migrated;
         long lookups;
         boolean newMap;
