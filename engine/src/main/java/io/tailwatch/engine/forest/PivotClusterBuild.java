@@ -47,11 +47,13 @@ final class PivotClusterBuild {
         dueTick = paths.tick() + laterPauses;
         members = paths.shown();
         loose.clearJumping(members);
-        int[] slots = new int[members.cardinality()];
-        for (int i = 0, slot = members.nextSetBit(0); slot >= 0; slot = members.nextSetBit(slot + 1)) {
-            slots[i++] = slot;
-        }
-        pivotClusters.buildClusters(slots, paths.tick() + laterPauses + life(paths) + sharedTicks, workers);
+        pivotClusters.clear(lastTickOfNew(paths));
+        pivotClusters.add(Forest.arrayOf(members), workers);
+    }
+
+    /** The last tick that pivot clusters which are begun now are meant to serve. */
+    static long lastTickOfNew(PathStore paths) {
+        return paths.tick() + laterPauses(paths) + life(paths) + sharedTicks(paths);
     }
 
     /** Over two thirds of a window, a vehicle at a steady speed has on average a seventh more slack than if its centre moved with it. */
@@ -76,12 +78,30 @@ final class PivotClusterBuild {
         members.clear(slot);
     }
 
+    /** Takes paths that have come since it began. Then call {@link #measureAdded}. */
+    void add(BitSet arrived, Workers workers) {
+        members.or(arrived);
+        pivotClusters.add(Forest.arrayOf(arrived), workers);
+    }
+
+    /** Says whether it is fit to be searched, or does not serve yet. It lists strays as {@link #advance} does. */
+    boolean measureAdded(BooleanSupplier stop, IntArrayList loose, Workers workers) {
+        int known = strays.size();
+        boolean fit = !isMeasured() || pivotClusters.measureRest(stop, strays, workers);
+        listStrays(known, loose);
+        return fit;
+    }
+
     /** Call it once for each later tick. Once the pivot clusters serve, it lists the paths that have strayed from them. */
     void advance(IntArrayList loose, Workers workers) {
         int known = strays.size();
         pivotClusters.advance(strays, workers);
+        listStrays(known, loose);
+    }
+
+    private void listStrays(int from, IntArrayList loose) {
         if (isMeasured()) {
-            loose.addAll(strays.subList(known, strays.size()));
+            loose.addAll(strays.subList(from, strays.size()));
         }
     }
 

@@ -181,7 +181,7 @@ final class PivotClusterWalk {
         for (int n = 0; n < count; n++) {
             // A member that is gone has a negative slack.
             long least = Math.max(0, parked[opened[n]] - ranking.bar());
-            int end = pivotClusters.firstMember(batch[opened[n]] + 1);
+            int end = pivotClusters.endOfMembers(batch[opened[n]]);
             for (int from = pivotClusters.firstMember(batch[opened[n]]), to; from < end; from = to) {
                 to = Math.min(end, from + passed.length - size);
                 size = members.listFrom(least, from, to, (long) n << Integer.SIZE, passed, size);

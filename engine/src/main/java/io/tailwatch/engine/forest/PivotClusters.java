@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import java.util.function.BooleanSupplier;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Pool;
 import io.tailwatch.engine.store.SlotKeys;
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
  * is at least the sum of its distances to its centre. So by the triangle inequality it scores at least what a vehicle
  * parked there would, less its slack. Every entry of the tree has a centre too, and a <em>reach</em> that does the same
  * for all the paths under it. Unlike a lower bound from landmarks, this errs by no more for a rider that is far away.
+ *
+ * <p>Pivot clusters are <em>numbered</em> in the order of their members, which never move. Those that are {@link #add added} later get the
+ * next numbers, and entries anywhere in the tree.
  */
 final class PivotClusters {
     /** A pivot cluster is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
@@ -33,6 +37,9 @@ final class PivotClusters {
 
     /** The same when whole windows are measured. Downtown, each has hundreds of members. */
     private static final int WINDOWED_PER_TASK = 16;
+
+    /** So many members are measured between two looks at a flag, in about 20 ms of CPU. */
+    private static final int MEASURED_AT_ONCE = 1 << 14;
 
     /** By entry: its centre, how far that is from its parent's, and the most slack and reach of any path under it. */
     record Level(long[] centres, long[] toParents, int[] slacks, long[] reaches) {
@@ -50,9 +57,15 @@ final class PivotClusters {
     private final int window;
     private final Pool<Slacks.Meter> meters;
     private Level[] levels = {};
-    private int[] firstMembers = {0};
 
-    /** Those that have spare entries. */
+    // By number. The members of each end where the next one's begin.
+    private int[] firstMembers = {0};
+    private int[] entries = {};
+
+    /** By entry, its first member and their end. */
+    private int[] spans = {};
+
+    /** The numbers of those that have spare entries. */
     private final Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
 
     /** The middle of the ticks for which the build is to serve. */
@@ -60,7 +73,7 @@ final class PivotClusters {
 
     private long lastTick;
 
-    /** The pivot clusters under this have been measured. */
+    /** The numbers under this have been measured. */
     private int measured;
 
     PivotClusters(RoadIndex roads, PathStore paths) {
@@ -74,65 +87,102 @@ final class PivotClusters {
     }
 
     /**
-     * Sorts the slots into pivot clusters and those into the tree. It can be searched once all are {@link #measureUpTo measured}.
+     * Drops all pivot clusters.
      *
-     * @param lastTick the last that it is meant to serve
+     * @param lastTick the last that the next are meant to serve
      */
-    void buildClusters(int[] slots, long lastTick, Workers workers) {
+    void clear(long lastTick) {
         middleTick = (paths.tick() + lastTick - window) / 2 + 1;
         this.lastTick = lastTick;
         measured = 0;
-        int middle = middle();
-        long[] squares = squaresOf(slots, middle, workers);
+        firstMembers = new int[1];
+        entries = new int[0];
+        bySquare.clear();
+        members.clear((int) (lastTick - paths.tick()));
+    }
+
+    /**
+     * Sorts the slots into new pivot clusters, and all pivot clusters into a new tree. It can be searched once all are
+     * {@link #measureUpTo measured}. The old ones keep their centres and slacks, so riders keep what they know of them.
+     */
+    void add(int[] slots, Workers workers) {
+        long[] squares = squaresOf(slots, middle(), workers);
         int[] starts = sortInto(squares, slots);
-        int count = starts.length - 1;
-        long[] centres = new long[count];
-        rows.reserve(count);
-        workers.inBatches(count, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
-            CoarseReadings readings = new CoarseReadings(roads.landmarks(), to - from);
+        int old = entries.length;
+        long[] centres = new long[old + starts.length - 1];
+        for (int number = 0; number < old; number++) {
+            centres[number] = levels[0].centres[entries[number]];
+        }
+        findCentres(slots, starts, centres, workers);
+        plant(centres, workers);
+        members.reserve(size()
+                + IntStream.range(0, starts.length - 1)
+                        .map(square -> roomFor(starts[square + 1] - starts[square]))
+                        .sum());
+        firstMembers = Arrays.copyOf(firstMembers, centres.length + 1);
+        entries = new int[centres.length];
+        spans = new int[2 * centres.length];
+        for (int entry = 0, next = old; entry < centres.length; entry++) {
+            int item = tree.item(entry);
+            int number = item < old ? item : next++;
+            if (item >= old) {
+                int start = starts[item - old];
+                enter(number, slots, start, starts[item - old + 1] - start, squares[start], centres[item]);
+            }
+            entries[number] = entry;
+            spans[2 * entry] = firstMembers[number];
+            spans[2 * entry + 1] = firstMembers[number + 1];
+        }
+        reviewSlacks(workers);
+    }
+
+    /** Puts one for each square at the end of the centres. */
+    private void findCentres(int[] slots, int[] starts, long[] centres, Workers workers) {
+        int middle = middle();
+        int first = centres.length - (starts.length - 1);
+        workers.inBatches(starts.length - 1, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
             long[] points = new long[starts[to] - starts[from]];
             long[] places = new long[points.length];
             paths.points(Arrays.copyOfRange(slots, starts[from], starts[to]), points.length, middle, points);
             roads.plane().locate(points, points.length, places);
-            Arrays.setAll(
-                    readings.points,
-                    i -> centreOf(
-                            points, places, starts[from + i] - starts[from], starts[from + i + 1] - starts[from]));
-            readings.read(to - from);
-            for (int pivotCluster = from; pivotCluster < to; pivotCluster++) {
-                centres[pivotCluster] = readings.points[pivotCluster - from];
-                rows.writeParked(pivotCluster, readings.values, pivotCluster - from);
+            for (int square = from; square < to; square++) {
+                centres[first + square] =
+                        centreOf(points, places, starts[square] - starts[from], starts[square + 1] - starts[from]);
             }
         });
-        tree.buildClusters(count, workers);
+    }
+
+    /** Makes the tree, whose items are indexes of the centres. */
+    private void plant(long[] centres, Workers workers) {
+        rows.reserve(centres.length);
+        workers.inBatches(centres.length, PIVOT_CLUSTERS_PER_TASK, (from, to) -> {
+            CoarseReadings readings = new CoarseReadings(roads.landmarks(), to - from);
+            System.arraycopy(centres, from, readings.points, 0, to - from);
+            readings.read(to - from);
+            for (int item = from; item < to; item++) {
+                rows.writeParked(item, readings.values, item - from);
+            }
+        });
+        tree.buildClusters(centres.length, workers);
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
-        firstMembers = new int[count + 1];
-        bySquare.clear();
-        members.reserve(
-                IntStream.range(0, count)
-                        .map(square -> roomFor(starts[square + 1] - starts[square]))
-                        .sum(),
-                (int) (lastTick - paths.tick()));
-        for (int pivotCluster = 0; pivotCluster < count; pivotCluster++) {
-            int square = tree.item(pivotCluster);
-            levels[0].centres[pivotCluster] = centres[square];
-            int size = starts[square + 1] - starts[square];
-            firstMembers[pivotCluster + 1] = firstMembers[pivotCluster] + roomFor(size);
-            if (size >= FEWEST_WITH_SPARE) {
-                bySquare.put(squares[starts[square]], pivotCluster);
-            }
-            members.enter(
-                    firstMembers[pivotCluster],
-                    firstMembers[pivotCluster + 1],
-                    slots,
-                    starts[square],
-                    size,
-                    centres[square]);
-        }
+        Arrays.setAll(levels[0].centres, entry -> centres[tree.item(entry)]);
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
         }
+    }
+
+    private void enter(int number, int[] slots, int from, int count, long square, long centre) {
+        firstMembers[number + 1] = firstMembers[number] + roomFor(count);
+        if (count >= FEWEST_WITH_SPARE) {
+            bySquare.put(square, number);
+        }
+        members.enter(firstMembers[number], firstMembers[number + 1], slots, from, count, centre);
+    }
+
+    /** Its members, with those that are gone and the spare entries. */
+    int size() {
+        return firstMembers[entries.length];
     }
 
     private static int roomFor(int members) {
@@ -201,7 +251,7 @@ final class PivotClusters {
      * Only once all pivot clusters have been measured.
      */
     IntArrayList adopt(int[] slots, Workers workers) {
-        IntArrayList entries = new IntArrayList();
+        IntArrayList taken = new IntArrayList();
         int entry = 0;
         for (long key : byPivotCluster(slots, workers)) {
             int pivotCluster = (int) (key >> Integer.SIZE);
@@ -209,17 +259,17 @@ final class PivotClusters {
             entry = members.nextFree(pivotCluster < 0 ? 0 : Math.max(entry, firstMembers[pivotCluster]), end);
             if (entry < end) {
                 members.put(entry, (int) key);
-                entries.add(entry++);
+                taken.add(entry++);
             }
         }
         int middle = middle();
         workers.inBatches(
-                entries.size(),
+                taken.size(),
                 PIVOT_CLUSTERS_PER_TASK,
                 (from, to) -> meters.lend(
-                        meter -> meter.measureWindows(entries.elements(), from, to, middle, new IntArrayList())));
-        measure(0, PIVOT_CLUSTERS_PER_TASK, new IntArrayList(), workers, (_, _, _, _) -> {});
-        return IntArrayList.toList(entries.intStream()
+                        meter -> meter.measureWindows(taken.elements(), from, to, middle, new IntArrayList())));
+        reviewSlacks(workers);
+        return IntArrayList.toList(taken.intStream()
                 .filter(each -> members.of(each) != Slacks.GONE)
                 .map(members::slot));
     }
@@ -255,8 +305,20 @@ final class PivotClusters {
 
     /** Measures the windows of more pivot clusters, up to this share of all members, and lists the paths that stray too far for one. */
     void measureUpTo(double share, IntArrayList strays, Workers workers) {
+        measureUnder(share * size(), strays, workers);
+    }
+
+    /** Measures more of them until it is told to stop, and says whether all are measured. */
+    boolean measureRest(BooleanSupplier stop, IntArrayList strays, Workers workers) {
+        while (measured < entries.length && !stop.getAsBoolean()) {
+            measureUnder((double) firstMembers[measured] + MEASURED_AT_ONCE, strays, workers);
+        }
+        return measured == entries.length;
+    }
+
+    private void measureUnder(double endMember, IntArrayList strays, Workers workers) {
         int from = measured;
-        while (measured < tree.count(0) && firstMembers[measured] < share * firstMembers[tree.count(0)]) {
+        while (measured < entries.length && firstMembers[measured] < endMember) {
             measured++;
         }
         int middle = middle();
@@ -273,6 +335,10 @@ final class PivotClusters {
         measure(0, PIVOT_CLUSTERS_PER_TASK, strays, workers, Slacks.Meter::measureNewest);
     }
 
+    private void reviewSlacks(Workers workers) {
+        measure(0, PIVOT_CLUSTERS_PER_TASK, new IntArrayList(), workers, (_, _, _, _) -> {});
+    }
+
     private interface Measurement {
         void take(Slacks.Meter meter, int firstMember, int end, IntArrayList strays);
     }
@@ -285,10 +351,10 @@ final class PivotClusters {
             synchronized (strays) {
                 strays.addAll(own);
             }
-            for (int pivotCluster = first + from; pivotCluster < first + to; pivotCluster++) {
-                pivotClusters.slacks[pivotCluster] =
-                        members.most(firstMembers[pivotCluster], firstMembers[pivotCluster + 1]);
-                pivotClusters.reaches[pivotCluster] = pivotClusters.slacks[pivotCluster];
+            for (int number = first + from; number < first + to; number++) {
+                int most = members.most(firstMembers[number], firstMembers[number + 1]);
+                pivotClusters.slacks[entries[number]] = most;
+                pivotClusters.reaches[entries[number]] = most;
             }
         });
         for (int level = 1; level < levels.length; level++) {
@@ -312,9 +378,9 @@ final class PivotClusters {
     /** Starts loading what opening an entry reads; see {@link Prefetch}. */
     long touch(int level, int entry) {
         if (level == 0) {
-            int last = firstMembers[entry + 1] - 1;
-            return (long) members.slot(firstMembers[entry])
-                    + members.of(firstMembers[entry])
+            int last = endOfMembers(entry) - 1;
+            return (long) members.slot(firstMember(entry))
+                    + members.of(firstMember(entry))
                     + members.of(last)
                     + members.slot(last);
         }
@@ -333,8 +399,12 @@ final class PivotClusters {
         return levels[level];
     }
 
-    /** A pivot cluster's members end where the next one's begin. */
-    int firstMember(int pivotCluster) {
-        return firstMembers[pivotCluster];
+    /** Of an entry of level 0. */
+    int firstMember(int entry) {
+        return spans[2 * entry];
+    }
+
+    int endOfMembers(int entry) {
+        return spans[2 * entry + 1];
     }
 }

@@ -36,9 +36,13 @@ public final class Allowance {
         }
     }
 
+    public boolean isTold() {
+        return stop.getAsBoolean();
+    }
+
     /** Only for a search that has become long. A short one would lose more by starting again. */
     public void stopIfTold() {
-        if (stop.getAsBoolean()) {
+        if (isTold()) {
             throw new BrokenOffException();
         }
     }

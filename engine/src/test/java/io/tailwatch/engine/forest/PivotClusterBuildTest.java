@@ -45,7 +45,7 @@ class PivotClusterBuildTest {
     }
 
     private static long measured(PivotClusters clusters) {
-        return IntStream.range(0, clusters.firstMember(clusters.tree.count(0)))
+        return IntStream.range(0, clusters.size())
                 .filter(member -> clusters.members.of(member) > 0)
                 .count();
     }

@@ -50,7 +50,8 @@ class PivotClustersTest {
             }
             load(paths, tick, slots, points);
             if (tick == WINDOW) {
-                pivotClusters.buildClusters(Arrays.copyOf(slots, vehicles - LATE), tick + 5, Workers.INLINE);
+                pivotClusters.clear(tick + 5);
+                pivotClusters.add(Arrays.copyOf(slots, vehicles - LATE), Workers.INLINE);
                 pivotClusters.measureUpTo(0.5, strays, Workers.INLINE);
             } else if (tick > WINDOW) {
                 pivotClusters.advance(strays, Workers.INLINE);
@@ -85,7 +86,7 @@ class PivotClustersTest {
         int members = 0;
         for (int pivotCluster = 0; pivotCluster < pivotClusters.tree.count(0); pivotCluster++) {
             for (int member = pivotClusters.firstMember(pivotCluster);
-                    member < pivotClusters.firstMember(pivotCluster + 1);
+                    member < pivotClusters.endOfMembers(pivotCluster);
                     member++) {
                 if (pivotClusters.members.of(member) == Slacks.GONE) {
                     continue;
