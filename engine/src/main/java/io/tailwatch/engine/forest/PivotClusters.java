@@ -1,6 +1,5 @@
 package io.tailwatch.engine.forest;
 
-import java.util.function.BooleanSupplier;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Pool;
 import io.tailwatch.engine.store.SlotKeys;
@@ -12,6 +11,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**

@@ -16,7 +16,9 @@ import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,12 +45,7 @@ class PivotClustersTest {
         Distances distances = roads.newDistances();
         int adopted = 0;
         for (int tick = 0; tick < WINDOW + 12; tick++) {
-            PositionBatch batch = traffic.next(tick);
-            long[] points = new long[vehicles];
-            for (int i = 0; i < vehicles; i++) {
-                points[entries.of(batch, i)] = graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]);
-            }
-            load(paths, tick, slots, points);
+            load(paths, tick, slots, pointsOf(traffic.next(tick), entries, graph));
             if (tick == WINDOW) {
                 pivotClusters.clear(tick + 5);
                 pivotClusters.add(Arrays.copyOf(slots, vehicles - LATE), Workers.INLINE);
@@ -68,6 +65,57 @@ class PivotClustersTest {
         assertThat(pivotClusters.tree.height()).isGreaterThan(2);
         assertThat(adopted).isGreaterThan(LATE / adoptsOneIn);
         assertThat(strays.size()).isBetween(1, vehicles / 10);
+    }
+
+    /** The added ones are measured over two ticks, while the old ones go on. */
+    @Test
+    void addedPivotClustersLeaveTheOldOnesAsTheyWereAndEveryEntryReachesThem() {
+        int vehicles = 3000;
+        RoadGraph graph = CityGenerator.generate(3000, 2);
+        RoadIndex roads = RoadIndexes.build(graph);
+        Traffic traffic = new Traffic(graph, Scenario.FLICKER, vehicles, vehicles, 2);
+        Seats seats = new Seats(traffic.riders());
+        int[] slots = IntStream.range(0, vehicles).toArray();
+        PathStore paths = new PathStore(WINDOW);
+        PivotClusters pivotClusters = new PivotClusters(roads, paths);
+        IntArrayList strays = new IntArrayList();
+        for (int tick = 0; tick < WINDOW + 12; tick++) {
+            load(paths, tick, slots, pointsOf(traffic.next(tick), seats, graph));
+            if (tick == WINDOW) {
+                pivotClusters.clear(tick + 20);
+                pivotClusters.add(Arrays.copyOf(slots, 1000), Workers.INLINE);
+            } else if (tick > WINDOW) {
+                pivotClusters.advance(strays, Workers.INLINE);
+            }
+            if (tick == WINDOW + 4) {
+                List<Long> before = centresAndSlacks(pivotClusters);
+                pivotClusters.add(Arrays.copyOfRange(slots, 1000, vehicles), Workers.INLINE);
+                pivotClusters.measureUpTo(0.6, strays, Workers.INLINE);
+                assertThat(pivotClusters.measureRest(() -> true, strays, Workers.INLINE))
+                        .isFalse();
+                assertThat(centresAndSlacks(pivotClusters)).containsAll(before);
+            } else if (tick >= WINDOW) {
+                assertThat(pivotClusters.measureRest(() -> false, strays, Workers.INLINE))
+                        .isTrue();
+                assertThat(checkReaches(pivotClusters, paths, roads.newDistances()) + strays.size())
+                        .isEqualTo(tick < WINDOW + 4 ? 1000 : vehicles);
+            }
+        }
+    }
+
+    private static List<Long> centresAndSlacks(PivotClusters pivotClusters) {
+        PivotClusters.Level level = pivotClusters.level(0);
+        return IntStream.range(0, level.centres().length)
+                .mapToObj(entry -> 31 * level.centres()[entry] + level.slacks()[entry])
+                .toList();
+    }
+
+    private static long[] pointsOf(PositionBatch batch, Seats seats, RoadGraph graph) {
+        long[] points = new long[batch.size()];
+        for (int i = 0; i < points.length; i++) {
+            points[seats.of(batch, i)] = graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]);
+        }
+        return points;
     }
 
     private static void load(PathStore paths, int tick, int[] slots, long[] points) {
