@@ -1,6 +1,8 @@
 package io.tailwatch.paths.handoff;
 
 import io.tailwatch.paths.VehiclePath;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Where a region keeps its paths. A slot stands for one trip: a vehicle that starts a new trip is removed and added.
@@ -25,6 +27,13 @@ public interface PathSink {
 
     /** Adds a path as it stands at the tick being loaded, and returns its slot. Does not keep the array. */
     int add(VehiclePath path);
+
+    /** The same for so many paths, which the source gives in turn. */
+    default int[] addAll(int count, Supplier<VehiclePath> source) {
+        int[] slots = new int[count];
+        Arrays.setAll(slots, _ -> add(source.get()));
+        return slots;
+    }
 
     /** Gives each path its point for the tick being loaded; {@code Point.NONE} repeats its previous point. */
     void append(int[] slots, long[] points, int count);

@@ -4,6 +4,8 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongToIntFunction;
@@ -118,10 +120,12 @@ final class ShardRoster {
         int[] places = makeRoom(arrivals);
         ByteReader windows = new ByteReader(reply.windows());
         long[] points = new long[windowSize];
+        LongIterator ids = LongIterators.wrap(arrivals);
+        int[] slots = sink.addAll(
+                arrivals.length, () -> new VehiclePath(ids.nextLong(), points, WindowCodec.read(windows, points)));
         for (int i = 0; i < arrivals.length; i++) {
-            int silentTicks = WindowCodec.read(windows, points);
             vehicles[places[i]] = arrivals[i];
-            sinkSlots[places[i]] = sink.add(new VehiclePath(arrivals[i], points, silentTicks));
+            sinkSlots[places[i]] = slots[i];
         }
         count = reply.count();
         idDigest = reply.digest();
