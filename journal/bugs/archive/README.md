@@ -4,6 +4,7 @@ The archive of positions, and `incident`. [The list of areas](../README.md) expl
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [archive-away-for-over-200-ticks](archive-away-for-over-200-ticks.md) | An archive that is away for over 200 ticks misses some for good | limit |
 | [refusals-gave-ticks-and-paths](refusals-gave-ticks-and-paths.md) | An agent was refused in tick numbers, with the server's path | fixed |
 | [time-to-come-was-a-gap](time-to-come-was-a-gap.md) | A time that was to come was taken for a gap | fixed |
 | [cut-stream-passed-for-its-end](cut-stream-passed-for-its-end.md) | Behind a proxy that speaks HTTP/1.0, a restart stopped shards of the archive for good | fixed |

@@ -4,7 +4,9 @@ Positions, road maps, CSV files and `replay`. [The list of areas](../README.md) 
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
-| [saved-fix-is-late-after-a-renewal](saved-fix-is-late-after-a-renewal.md) | Fix times and refusals do not cross a renewal, a resharding or a switch whole | open |
+| [late-fix-is-a-conflict-at-a-successor](late-fix-is-a-conflict-at-a-successor.md) | A fix that was `late` is a `conflict` when it is repeated at a successor | open |
+| [older-fix-follows-a-renewal](older-fix-follows-a-renewal.md) | A vehicle's first fix in a new group is compared with none | limit |
+| [saved-fix-is-late-after-a-renewal](saved-fix-is-late-after-a-renewal.md) | Fix times and refusals do not cross a renewal, a resharding or a switch whole | fixed |
 | [accepted-fix-lost-its-time](accepted-fix-lost-its-time.md) | A standing vehicle's second fix in a tick was accepted without its time | fixed |
 | [repeat-after-an-outage-was-late](repeat-after-an-outage-was-late.md) | After a long outage, a saved fix's repeat with no tick was `late` | fixed |
 | [repeat-after-the-close-saved-no-name](repeat-after-the-close-saved-no-name.md) | A repeat after the close was accepted without its name | fixed |

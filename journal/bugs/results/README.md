@@ -4,6 +4,7 @@ Matching, streams and resumes. [The list of areas](../README.md) explains each s
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [result-lost-with-its-holders](result-lost-with-its-holders.md) | A delivered result resumes as `incomplete` once all its holders are gone | open |
 | [long-search-never-finishes](long-search-never-finishes.md) | A search that needs many ticks never finishes | open |
 | [backlog-held-up-on-a-cold-server](backlog-held-up-on-a-cold-server.md) | A stream's backlog was held up on a server that had just started | partly fixed |
 | [resume-in-a-short-stall](resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | partly fixed |

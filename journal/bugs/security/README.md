@@ -5,6 +5,7 @@ Tokens, certificates, the audit log and retention. [The list of areas](../README
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [reads-without-an-audit-line](reads-without-an-audit-line.md) | A read could lose its audit line, or never get one | partly fixed |
+| [positions-outstay-an-outage](positions-outstay-an-outage.md) | Positions stay on disk past five minutes while no tick is fixed | limit |
 | [guessing-a-place](guessing-a-place.md) | A token that may only save positions could find any vehicle by guessing | limit |
 | [results-locate-strangers](results-locate-strangers.md) | Scores and a trail's lags say where strangers are | limit |
 | [links-outlived-their-authority](links-outlived-their-authority.md) | A stolen key went on working after its authority was dropped | fixed |

@@ -22,7 +22,7 @@ record Hello(
         boolean bulk,
         @Nullable String founding,
         @Nullable Integer misses) {
-    static final int PROTOCOL = 14;
+    static final int PROTOCOL = 15;
     /** Short, because a network that heals while a greeting is lost is found only by the next attempt. */
     static final long TIMEOUT_MILLIS = 1000;
 
