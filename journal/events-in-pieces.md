@@ -1,5 +1,7 @@
 # A feed's event in pieces
 
+> **Partly overturned.** A batch now stops waiting however much is missing: see [the-last-moment](the-last-moment.md).
+
 ## The problem
 
 The peak on ten separate machines was 85% on time, and **93% of the loss was `late`, not `incomplete`.** Half of the regions had merged 430 ms after the close, and the last at 698. But half of the servers had written only at 840.

@@ -15,6 +15,8 @@ If the deadline has passed by then, the stream is broken off, and the resume get
 **Breaking off alone would never end.** Take a reader that needs 600 ms for an event, and begins one 400 ms before its deadline. It is broken off, reads the event again, and begins the next too late as well. So each stream remembers how long its socket took, and an event that would end late is marked so from the start.
 Only the socket's time counts. Counting the wait for a turn would keep a stream late, since late writes go last.
 
+It first allowed a quarter more than the last write, which marked about 40% `late` for a reader with 110 ms to spare. The margin now halves with each steady write, down to a twentieth, and rises to twice any change. That has only its stepped test.
+
 If such an event proves quick, its last slice waits for the deadline, so that `late` is true too. Holding back the whole event would have been simpler, but that reader would then end each event 600 ms into the next one's time, and never catch up.
 
 These cases were reasoned, and `LastSliceTest` plays the chosen rule on simulated time. On a real server, late `exact` events went from 369 in one run to none in two.

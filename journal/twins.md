@@ -1,5 +1,7 @@
 # Which server holds a result's second copy
 
+> **Partly overturned.** Repairs and second tries now yield to overload: see [the-bytes-of-a-result](the-bytes-of-a-result.md).
+
 [Copy first](copy-first.md) put each result on the next server that was up. Three things were wrong with that.
 
 | Fault | How it showed |
