@@ -23,7 +23,7 @@ So the network takes about 5 µs of a result's 16 there, and Java's own passes a
 
 ## What was removed
 
-Each figure is from the rig's counters, for all servers together. The rig's share on time differs too much from run to run to show any of these by itself, and its total CPU is its cores.
+Most figures are from the rig's counters, for all servers together. The rig's share on time differs too much from run to run to show any of these by itself, and its total CPU is its cores.
 
 | Waste | Change | Before | After |
 | --- | --- | ---: | ---: |
@@ -32,6 +32,7 @@ Each figure is from the rig's counters, for all servers together. The rig's shar
 | The roll call sent the open queries to every server | It names the list, unless few are open | 1.0 to 1.3 MB a tick | 0.1 to 0.5 |
 | A region that had found little was next asked for all that it had, by every gateway | Gone, with the reason for it | Replies up to 3.8 times the copies | 0.9 |
 | Each result that was given up was a record of 27 bytes, all in the last part | Over a quarter of a search are left out, and the gateway makes them up | 12.6 MB copied with 18% on time | 7.2 with 19% |
+| The gateway made two objects for each missing result, at its last moment | It writes the 12 bytes | 74, 90 and 81 ns in a loop | 27, 27 and 23 |
 | Stores made each list's filter again, partly on the loop that sends the copies | It is copied | 2.5% of Java's samples on the ten | Not among the costliest |
 | A copy that took 120 ms was sent again, and on the ten machines most last ones took 100 to 250 | It waits three times the usual, up to 500 ms, while its holder is heard from | Not counted there | Only a stepped test |
 

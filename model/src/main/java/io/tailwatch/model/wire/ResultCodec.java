@@ -56,23 +56,14 @@ public final class ResultCodec {
         }
     }
 
-    /** How many bytes {@link #write} adds. */
-    public static int sizeOf(Result result) {
-        long[] vehicles = result.vehicles();
-        long[] scores = result.scoresDm();
-        int size = ByteWriter.unsignedBytes(result.query())
-                + 1
-                + ByteWriter.unsignedBytes(result.riderSilentTicks() + 1L)
-                + ByteWriter.unsignedBytes(vehicles.length);
-        for (int i = 0; i < vehicles.length; i++) {
-            size += ByteWriter.unsignedBytes(vehicles[i])
-                    + ByteWriter.unsignedBytes(scores[i] - (i == 0 ? 0 : scores[i - 1]))
-                    + ByteWriter.unsignedBytes(result.silentTicks()[i]);
-        }
-        for (int lag : result.lagTicks()) {
-            size += ByteWriter.unsignedBytes(lag);
-        }
-        return size;
+    /** The record of {@link Result#noPath} or {@link Result#incomplete}. An overloaded tick needs very many, just before its deadline. */
+    @SuppressWarnings("EnumOrdinal")
+    public static void writeEmpty(long query, Status status, ByteWriter out) {
+        out.unsigned(query).unsigned(status.ordinal()).unsigned(0).unsigned(0);
+    }
+
+    public static int sizeOfEmpty(long query) {
+        return ByteWriter.unsignedBytes(query) + NUMBERS - 1;
     }
 
     public static Status statusOf(byte[] records, int start) {

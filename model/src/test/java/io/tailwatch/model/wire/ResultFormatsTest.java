@@ -47,6 +47,18 @@ class ResultFormatsTest {
     }
 
     @Test
+    void anEmptyRecordIsThatOfAResultWithoutARider() {
+        for (Result empty : List.of(Result.noPath(7, 12), Result.incomplete(Long.MAX_VALUE, 12))) {
+            ByteWriter usual = new ByteWriter(0);
+            ResultCodec.write(empty, usual);
+            ByteWriter direct = new ByteWriter(0);
+            ResultCodec.writeEmpty(empty.query(), empty.status(), direct);
+
+            assertThat(direct.toArray()).isEqualTo(usual.toArray()).hasSize(ResultCodec.sizeOfEmpty(empty.query()));
+        }
+    }
+
+    @Test
     void lagsAndPositionsAreOnlyInJsonAndTheThirdBinaryForm() {
         Result trail =
                 new Result(7, 12, Status.EXACT, 0, new long[] {5}, new long[] {1234}, new int[] {3}, new int[] {25});
@@ -56,7 +68,6 @@ class ResultFormatsTest {
                 .hasToString(trail.late().toString());
         assertThat(event.late().decoded().late().positions()).isEqualTo(40);
         assertThat(event.late().status(0)).isEqualTo(Status.LATE);
-        assertThat(ResultCodec.sizeOf(trail)).isEqualTo(event.records().length);
 
         ByteWriter frames = new ByteWriter(0);
         FeedCodec.writeV3(event, frames);

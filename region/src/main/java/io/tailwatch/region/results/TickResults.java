@@ -1,7 +1,6 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.FeedEvent;
-import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -310,7 +309,7 @@ public final class TickResults {
     public PackedEvent pack(int[] places, long deadlineMillis, List<Long> started) {
         int size = 0;
         for (int place : places) {
-            size += records[place] == 0 ? ResultCodec.sizeOf(missing(place)) : lengthOf(records[place]);
+            size += records[place] == 0 ? ResultCodec.sizeOfEmpty(queries.idAt(place)) : lengthOf(records[place]);
         }
         ByteWriter out = ByteWriter.ofSize(size);
         int[] startsInEvent = new int[places.length];
@@ -323,7 +322,7 @@ public final class TickResults {
             int place = places[i];
             startsInEvent[i] = out.size();
             if (records[place] == 0) {
-                ResultCodec.write(missing(place), out);
+                ResultCodec.writeEmpty(queries.idAt(place), everyRegionWhole ? Status.NO_PATH : Status.INCOMPLETE, out);
             } else {
                 out.raw(arrayOf(records[place]), (int) records[place], lengthOf(records[place]));
             }
@@ -338,10 +337,5 @@ public final class TickResults {
         byte[] array = arrayOf(record);
         int start = (int) record;
         return array[start] + array[start + lengthOf(record) / 2] + array[start + lengthOf(record) - 1];
-    }
-
-    private Result missing(int place) {
-        long id = queries.idAt(place);
-        return everyRegionWhole ? Result.noPath(id, tick) : Result.incomplete(id, tick);
     }
 }
