@@ -28,21 +28,22 @@ class ManyArrivalsTest {
     private final PathStore paths = new PathStore(WINDOW);
     private final Forest forest = new Forest(ROADS, paths);
     private final PivotClusters serving;
+    private final LoosePaths loose;
 
     ManyArrivalsTest() {
         load(0, OWN);
-        serving = search(Allowance.NEVER_STOP).pivotClusters();
+        Forest.Trees trees = search(Allowance.NEVER_STOP);
+        serving = trees.pivotClusters();
+        loose = trees.loose();
         load(1, INHERITED);
     }
 
     @Test
     void theyJoinTheServingPivotClustersAndNoBuildFollows() {
         for (int tick = 2; tick < 20; tick++) {
-            Forest.Trees trees = search(Allowance.NEVER_STOP);
-            assertThat(trees.pivotClusters()).isSameAs(serving);
-            assertThat(Arrays.stream(trees.loose().trees).mapToInt(tree -> tree.count(0)))
-                    .containsOnly(0);
-            assertThat(measured()).isEqualTo(OWN + INHERITED);
+            assertThat(search(Allowance.NEVER_STOP).pivotClusters()).isSameAs(serving);
+            assertThat(loose()).as("those that are far by road from their square's centre").isLessThan(INHERITED / 20);
+            assertThat(held()).isEqualTo(OWN + INHERITED);
             forest.settle(() -> false, Workers.INLINE);
             load(tick, 0);
         }
@@ -56,7 +57,7 @@ class ManyArrivalsTest {
         assertThat(serving.size()).isLessThan(OWN + OWN / 8);
 
         search(Allowance.NEVER_STOP);
-        assertThat(measured()).isEqualTo(OWN + INHERITED);
+        assertThat(held()).isEqualTo(OWN + INHERITED);
     }
 
     @Test
@@ -64,11 +65,11 @@ class ManyArrivalsTest {
         AtomicInteger looks = new AtomicInteger();
         assertThatExceptionOfType(Allowance.BrokenOffException.class)
                 .isThrownBy(() -> search(() -> looks.incrementAndGet() > 2));
-        assertThat(measured()).isStrictlyBetween((long) OWN, (long) OWN + INHERITED);
+        assertThat(held()).isStrictlyBetween((long) OWN, (long) OWN + INHERITED);
 
         load(2, 0);
         search(Allowance.NEVER_STOP);
-        assertThat(measured()).isEqualTo(OWN + INHERITED);
+        assertThat(held()).isEqualTo(OWN + INHERITED);
     }
 
     private Forest.Trees search(BooleanSupplier stop) {
@@ -90,8 +91,12 @@ class ManyArrivalsTest {
         forest.loaded();
     }
 
-    private long measured() {
-        return IntStream.range(0, serving.size())
+    private int loose() {
+        return Arrays.stream(loose.trees).mapToInt(tree -> tree.count(0)).sum();
+    }
+
+    private long held() {
+        return loose() + IntStream.range(0, serving.size())
                 .filter(member -> serving.members.of(member) > 0)
                 .count();
     }
