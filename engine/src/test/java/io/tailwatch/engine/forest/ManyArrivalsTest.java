@@ -42,7 +42,9 @@ class ManyArrivalsTest {
     void theyJoinTheServingPivotClustersAndNoBuildFollows() {
         for (int tick = 2; tick < 20; tick++) {
             assertThat(search(Allowance.NEVER_STOP).pivotClusters()).isSameAs(serving);
-            assertThat(loose()).as("those that are far by road from their square's centre").isLessThan(INHERITED / 20);
+            assertThat(loose())
+                    .as("those that are far by road from their square's centre")
+                    .isLessThan(INHERITED / 20);
             assertThat(held()).isEqualTo(OWN + INHERITED);
             forest.settle(() -> false, Workers.INLINE);
             load(tick, 0);
@@ -96,8 +98,9 @@ class ManyArrivalsTest {
     }
 
     private long held() {
-        return loose() + IntStream.range(0, serving.size())
-                .filter(member -> serving.members.of(member) > 0)
-                .count();
+        return loose()
+                + IntStream.range(0, serving.size())
+                        .filter(member -> serving.members.of(member) > 0)
+                        .count();
     }
 }
