@@ -60,6 +60,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [handoff](handoff.md) | How does a path change owner with no position lost or doubled? | A region says what it holds, and the reply is a function of that and the log | In part. The store that it describes was replaced: see [store](store.md). Keys and handovers: see [planned-moves](planned-moves.md). |
 | [partitioning](partitioning.md) | Should regions be cut by cost, by count or by hash? | By cost, for twice the headroom on 5 servers and five times on 40 | In part. Maps are timed and priced otherwise: see [planned-moves](planned-moves.md). |
 | [tick-driver](tick-driver.md) | How is a tick driven, and what may overload cost? | One state machine, which does the cheapest queries first | In part. Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md). See also [fair-shares](fair-shares.md). |
+| [when-searches-stop](when-searches-stop.md) | When does an overloaded region stop, and who pays for the turn when it has no pause? | As soon as delivery is measured to need; its searches, a share in each tick | Yes |
 | [the-present](the-present.md) | Why did a cluster that fell behind stay behind? | It served the past. Regions now go straight to the newest tick. | Yes |
 | [forty-regions](forty-regions.md) | Where does a tick's time go on forty servers? | Regions wait for their own cores, not for each other | In part. Keys and joining have changed: see [planned-moves](planned-moves.md). |
 | [planned-moves](planned-moves.md) | How do paths change owner with no result late? | Keys end four ticks early, and regions fetch and warm in the pauses | In part: see [following-a-spot](following-a-spot.md) |
@@ -109,6 +110,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [hedged-positions](hedged-positions.md) | How are positions saved that a stalling gateway holds? | The client copies what is unanswered 40 ms before the close | |
 | [resharding](resharding.md) | How does a cluster that has grown get more shards? | A whole new layout copies three windows of ticks, and takes over past every lease; exports keep the founding division | |
 | [fix-times-in-the-log](fix-times-in-the-log.md) | How does no vehicle move back to an older fix? | Its shard keeps each fix's time, and refuses one that is out of order | Yes |
+| [fix-times-across-groups](fix-times-across-groups.md) | How does a repeat find a fix that an earlier group saved? | The gateway asks that group too | Yes |
 | [safe-steps](safe-steps.md) | How is every change of voters safe by itself? | One rule of zones for each step, and one place for which long operations may overlap | Yes |
 | [one-reader-of-fixes](one-reader-of-fixes.md) | How do HTTP, files and Kafka come to the same verdicts? | One reader judges a fix and one an id, at the doors and not in the stored types | Yes |
 | [one-clock-of-expiry](one-clock-of-expiry.md) | When do positions, generations and layouts expire? | By the count of fixed ticks, in which an outage is one | Yes |
@@ -136,6 +138,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Partly |
 | [first-query](first-query.md) | What may a change with no version reach? | Only its id's first query. Each id has a packed row for an hour. | Yes |
 | [ordered-changes](ordered-changes.md) | How does no redelivery revive a ride? | The id's row keeps the newest `as_of`, and a floor covers what is forgotten | Yes |
+| [plain-end-and-a-held-start](plain-end-and-a-held-start.md) | Must a repeated plain end cancel a held start? | No: it would not have ended it in order either | Yes |
 | [second-streams](second-streams.md) | When does a subscription open a second stream? | Not while bytes arrive, and only a few at a time | Yes |
 | [judging-the-last-slice](judging-the-last-slice.md) | When is a large event late? | At its last slice | Yes |
 | [room-for-events](room-for-events.md) | How do events fit the heap, whatever their names? | One room, granted by bytes before anything is made | Yes |

@@ -33,3 +33,4 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [check-of-0.7.0](check-of-0.7.0.md) | Does the release keep every promise under faults, with Kafka, sites, a switch, a restore and 200,000 vehicles? | No loss or wrong result was found. A path that is read just after a switch lacks its newest positions. |
 | [release-of-0.7.0](release-of-0.7.0.md) | Does the release pass all faults, new seeds and the older bugs' cases, open every release's files, and take over from 0.6.0? | Yes, after two fixes to the Kafka sink. Seed 31 fails on four cores, one known case fails, and 33 of 162 cases have no verdict. |
 | [three-sites](three-sites.md) | Does the city run over three sites? | Yes, at 30 and 70 ms. Over simulated links with small packets, only since BBR is renewed. |
+| [a-lost-zone-at-the-limit](a-lost-zone-at-the-limit.md) | What do the day and the peak lose with a zone, and where does the time go? | The cliff is gone, and seven servers still lack the cores for 99.9% |
