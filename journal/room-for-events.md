@@ -13,7 +13,7 @@
 A group claims its likely bytes in the `EncodingRoom`, a sixth of the heap. It asks for more before each step that could take them: a round of names at their longest, the copy of its names, and its encoding. If it gets none it drops its drafts and waits again at the front, with the size that it has learnt.
 One that is too large is halved, by streams and then by ticks, and a single event that would never fit is refused. While there is room, the only new work is a lock and, for JSON, one pass over the names.
 
-Claims of up to a sixteenth of the room have a quarter of it besides, so riders pass large feeds. An event that is over the room by itself goes when it is nearly alone, and then takes up to three eighths of the heap.
+Claims of up to a sixteenth of the room have a quarter of it besides, so riders pass large feeds. An event that is over the room by itself goes when it is nearly alone, and then takes up to three eighths of the heap. Within that, one of over half of the room [goes beside its feed's last](bugs/memory/slow-reader-holds-the-room.md).
 
 **A wrong guess.** The first version reckoned three bytes of JSON for each byte of UTF-8, where three-byte characters take two. Each 48 MB event then seemed to fill the room of a 600 MB server by itself. It delivered 2.3 GB in 30 s, and 5.0 GB with the true count. The unbounded code delivered 5.4 and 2.1 GB in two runs that it survived, on a shared machine.
 

@@ -57,12 +57,22 @@ We replayed 2,329 overloaded ticks of single gateways, whose writes took 23 ms a
 Long writes are the collector's pauses, and one does not foretell the next. On the ten machines too, what stayed late was one gateway that wrote at 1,004 to 1,066 ms while the others wrote at 915.
 
 So only a fixed margin helps, and it is cheap only under lasting overload, when regions begin the next tick late anyway and can use the time. After three ticks that each lack a fifth of their results, a gateway stops 20 ms sooner in each tick, up to 80, and goes back in the same way.
-That costs less than a fifth, so it cannot keep itself going. Four servers of one core had 400,000 queries, over twice what fits, and no fault:
+That costs less than a fifth, so it cannot keep itself going.
 
-PAIRS
+| One run each, in turn | Without: late | On time | With: late | On time |
+| --- | ---: | ---: | ---: | ---: |
+| The ten machines at twice the peak, with a zone away | 1.6% | 49% | 0.4% | 53% |
+| The same again | 1.0% | 58% | 0.1% | 64% |
+| The first, in the 33 ticks after the zone's return | 7.9% | 51% | 0.8% | 44% |
+| The second, likewise | 4.6% | 50% | 1.6% | 42% |
+| Four servers of one core with 400,000 queries, and no fault | 0.7% | 23% | 0.2% | 45% |
+| The same with another seed | 0.3% | 5% | 1.0% | 34% |
+
+Much of what was late after the return had been written by 950 ms, and was held up in `bench`'s own machines. The margin covers that too.
 
 ## What stands in the way
 
 - A pause that is longer than the margin still makes its gateway's whole tick late, early pieces too.
-- A lost gateway's feeds get one to three ticks `late`, since they take that long to resume.
+- A lost gateway's feeds get one to three ticks `late`, since they take that long to resume. With those, the last two runs on the ten machines had 1.3% and 1.1% late from the loss to their end.
+- In one of them a few streams stayed up to 2.7 s behind for a dozen ticks after the loss. That was not traced.
 - A stream that has slipped past the last moment fetches its tick by itself. Fetching for it from the close, before its last write has ended, would save one late tick after a long stall. It needs a second cursor for each stream, and was not built.

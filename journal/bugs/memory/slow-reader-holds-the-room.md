@@ -1,6 +1,6 @@
 # One slow reader of a large feed makes other feeds late
 
-Status: partly fixed. Feeds of a quarter of that size or more can still be late.
+Status: partly fixed. It is left for events of over a twelfth of the heap, and for several large feeds at once.
 
 **Found by.** An independent check by a model that wrote none of the product, in the fix for [feeds with long names](feeds-with-long-names-exhausted-the-heap.md).
 
@@ -8,8 +8,11 @@ Status: partly fixed. Feeds of a quarter of that size or more can still be late.
 
 **Cause.** The slow reader's unsent event stays in the [room](../../room-for-events.md). The next large claim does not fit beside it, and every other large claim waited behind that one, for up to five ticks.
 
-**Fix.** A claim that fits passes those that are four times as large. While any waits, a large write keeps its room for two ticks.
+**Fix.** A claim that fits passes those that are four times as large. While any waits, a large write keeps its room for two ticks. A claim of over half of the room also goes beside about one unsent event of its own size.
+In that setting all 25 events of both feeds were then on time, in one run.
 
-**What is left.** An event of over a twenty-fourth of the heap needs the room nearly to itself, so its own feed's quick readers wait for the slow one. To let it go beside the unsent events could take over half of the heap, and the bug before was worse: it ended servers.
+**Cost.** Events of a thirty-sixth to a twelfth of the heap can take nearly twice as much of it as before. The bound for all is as it was, five twelfths.
 
-**Test.** `EncodingRoomTest.aMuchSmallerFeedPassesOneThatWaitsForASlowReader`, and `andSoDoesTheSameFeedsQuickReader`, which is expected to fail.
+**What is left.** An event of over a twelfth of the heap would pass that bound, so its feed's quick readers still wait for the slow one. So do those of a large feed while several others' events are unsent. The bug before was worse: it ended servers.
+
+**Test.** `EncodingRoomTest.aMuchSmallerFeedPassesOneThatWaitsForASlowReader` and `andSoDoesTheSameFeedsQuickReader`. `evenIfItsEventsAreNearlyTheLargestThatAreAllowed` is expected to fail.
