@@ -9,7 +9,7 @@ Status: partly fixed. It is left for events of over a twelfth of the heap, and f
 **Cause.** The slow reader's unsent event stays in the [room](../../room-for-events.md). The next large claim does not fit beside it, and every other large claim waited behind that one, for up to five ticks.
 
 **Fix.** A claim that fits passes those that are four times as large. While any waits, a large write keeps its room for two ticks. A claim of over half of the room also goes beside about one unsent event of its own size.
-In that setting all 25 events of both feeds were then on time, in one run.
+In that setting all 25 events of both feeds were then on time. Without the last rule 8 of the large feed's 26 were late. That is one run each.
 
 **Cost.** Events of a thirty-sixth to a twelfth of the heap can take nearly twice as much of it as before. The bound for all is as it was, five twelfths.
 
