@@ -34,11 +34,8 @@ record ResultRequest(
      * The one that asks.
      *
      * @param needMillis how long before the deadline it stops waiting, or 0 if it is not held to that
-     * @param sparePercent how much of a tick was left at that time when the tick before had come whole, or 0 if it did not
      */
-    record Gateway(int id, long needMillis, long sparePercent) {
-        static final long ALL_SPARE = 100;
-    }
+    record Gateway(int id, long needMillis) {}
 
     /**
      * Those of a {@link StandingList}, and some more.
@@ -60,7 +57,7 @@ record ResultRequest(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(64).unsigned(fromTick).unsigned(ticks).unsigned(waitMillis);
-        out.unsigned(gateway.id).unsigned(gateway.needMillis).unsigned(gateway.sparePercent);
+        out.unsigned(gateway.id).unsigned(gateway.needMillis);
         out.unsigned(origins.size());
         origins.forEach(out::unsigned);
         out.unsigned(relays.size());
@@ -83,7 +80,7 @@ record ResultRequest(
         long fromTick = in.unsigned();
         int ticks = in.unsignedInt();
         long waitMillis = in.unsigned();
-        Gateway gateway = new Gateway(in.unsignedInt(), in.unsigned(), in.unsigned());
+        Gateway gateway = new Gateway(in.unsignedInt(), in.unsigned());
         Set<Integer> origins = serversIn(in);
         Set<Integer> relays = serversIn(in);
         Map<Long, BitSet> seen = new HashMap<>();

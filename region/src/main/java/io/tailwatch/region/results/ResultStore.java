@@ -68,7 +68,7 @@ public final class ResultStore {
     private final PartCache cache;
     private final AwaitedResults awaited;
     private final ResultCopies copies;
-    private final DeliveryTimes times;
+    private final DeliveryTimes times = new DeliveryTimes();
     private final KeptLists lists;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
@@ -90,7 +90,6 @@ public final class ResultStore {
         loop = platform.newLoop("results");
         cache = new PartCache(platform, loop, space);
         awaited = new AwaitedResults(liveness);
-        times = new DeliveryTimes(platform::nanos);
         lists = new KeptLists(loop);
         copies = new ResultCopies(platform, loop, peers, liveness, cache, times, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
