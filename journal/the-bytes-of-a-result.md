@@ -27,20 +27,24 @@ Most figures are from the rig's counters, for all servers together. The rig's sh
 
 | Waste | Change | Before | After |
 | --- | --- | ---: | ---: |
-| After a loss, each store copied a minute of results again at 30 MB a second: four times the ticks' own, just as the heirs were cold | Repairs go at that pace while a quarter of a tick is spare, and down to a tenth of it with none | 100 to 134 MB a tick | 10 to 14 |
 | The list went to every region in every tick | Stores keep it. A gateway sends what was added, and a new list when a sixteenth has changed. | 4.1 to 5.0 MB a tick | 0.8 to 1.2 |
 | The roll call sent the open queries to every server | It names the list, unless few are open | 1.0 to 1.3 MB a tick | 0.1 to 0.5 |
 | A region that had found little was next asked for all that it had, by every gateway | Gone, with the reason for it | Replies up to 3.8 times the copies | 0.9 |
 | Each result that was given up was a record of 27 bytes, all in the last part | Over a quarter of a search are left out, and the gateway makes them up | 12.6 MB copied with 18% on time | 7.2 with 19% |
 | The gateway made two objects for each missing result, at its last moment | It writes the 12 bytes | 74, 90 and 81 ns in a loop | 27, 27 and 23 |
-| Stores made each list's filter again, partly on the loop that sends the copies | It is copied | 2.5% of Java's samples on the ten | Not among the costliest |
-| A copy that took 120 ms was sent again, and on the ten machines most last ones took 100 to 250 | It waits three times the usual, up to 500 ms, while its holder is heard from | Not counted there | Only a stepped test |
+| Stores made each list's filter again, partly on the loop that sends the copies | It is copied | 2.5% of Java's samples on the ten | Not measured again at that load |
+| A copy that took 120 ms was sent again, and on the ten machines most last ones took 100 to 250 | It waits three times the usual, up to 500 ms, while its holder is heard from | A quarter of the copies' bytes, on links of 130 Mbit/s | A tenth, in one run each |
 
-**What it costs.**
+**What it costs.** A search that leaves results out proves no rider absent, so that tick's `no_path` results are `incomplete`. That is why a few are still sent, and those of another team's share.
 
-- Under overload, the results from before a loss keep one copy for longer, and some until they expire. A second loss in that minute loses more of them. The pace stays full for a holder that is stopping or short of room, and when nobody subscribes.
-  The spare time is the gateways' own measure: what was left at their [last moment](the-last-moment.md) when a tick had come whole.
-- A search that leaves results out proves no rider absent, so that tick's `no_path` results are `incomplete`. That is why a few are still sent, and those of another team's share.
+## Repairs in spare time
+
+**The largest waste is still there.** After a loss each store copies a minute of results again at 30 MB a second, just as the heirs are cold. On the rig that was 100 to 134 MB a tick for about eight ticks, four times the ticks' own copies.
+
+[A patch](../benchmarks/paced-repairs.patch) keeps that pace while a quarter of a tick is spare, and goes down to a tenth of it with none. Spare is what was left at the gateways' [last moment](the-last-moment.md) when a tick had come whole.
+It sent 10 to 14 MB a tick. Its gain in results was not shown: with it and the standing list, three seeds had 49%, 30% and 73% on time, against 58%, 52% and 35%.
+
+It is out because it weakens promise 3. Under overload the results from before a loss would keep one copy, some until they expire, and a second loss in that minute would lose them. The promise allows that only within a few seconds.
 
 ## Not built
 

@@ -68,11 +68,12 @@ That costs less than a fifth, so it cannot keep itself going.
 | Four servers of one core with 400,000 queries, and no fault | 0.7% | 23% | 0.2% | 45% |
 | The same with another seed | 0.3% | 5% | 1.0% | 34% |
 
-Much of what was late after the return had been written by 950 ms, and was held up in `bench`'s own machines. The margin covers that too.
+Much of what was late after the return had been written by 950 ms, and was held up in `bench`'s own machines. The margin covers that too. All of these builds also had [paced repairs](the-bytes-of-a-result.md#repairs-in-spare-time), which were taken out afterwards.
 
 ## What stands in the way
 
 - A pause that is longer than the margin still makes its gateway's whole tick late, early pieces too.
+- JSON has no pieces, and its writes can need more than the third of a tick that they may have. With JSON both ways on four servers of one core, 1.2% were late and 36% on time, against 17.7% and 43% before, in one run each.
 - A lost gateway's feeds get one to three ticks `late`, since they take that long to resume. With those, the last two runs on the ten machines had 1.3% and 1.1% late from the loss to their end.
 - In one of them a few streams stayed up to 2.7 s behind for a dozen ticks after the loss. That was not traced.
 - A stream that has slipped past the last moment fetches its tick by itself. Fetching for it from the close, before its last write has ended, would save one late tick after a long stall. It needs a second cursor for each stream, and was not built.

@@ -1,6 +1,6 @@
 # Which server holds a result's second copy
 
-> **Partly overturned.** Repairs and second tries now yield to overload: see [the-bytes-of-a-result](the-bytes-of-a-result.md).
+> **Partly overturned.** A second try now waits longer where every copy is slow: see [the-bytes-of-a-result](the-bytes-of-a-result.md).
 
 [Copy first](copy-first.md) put each result on the next server that was up. Three things were wrong with that.
 
