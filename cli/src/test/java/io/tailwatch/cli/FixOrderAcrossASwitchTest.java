@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.model.fix.BatchTime;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
@@ -29,6 +30,9 @@ class FixOrderAcrossASwitchTest {
         try (var _ = start("old", "--tick-ms 500 --window 2 --shards 2");
                 var _ = start("new", "--standby-of @/old --shards 3")) {
             Run.succeeding(folder, "switch --to @/new --only-follow");
+            // A fix may be saved up to this long before its time, and the successor must have every such tick to say
+            // that it was not.
+            Thread.sleep(BatchTime.MOST_AHEAD_MILLIS + 2500);
             long made = System.currentTimeMillis();
             long first = answer("old", made - 2000, 1).path("tick").asLong();
             assertThat(answer("old", made, 2).path("tick").asLong()).isGreaterThan(first);

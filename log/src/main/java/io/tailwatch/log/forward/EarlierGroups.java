@@ -65,7 +65,7 @@ public final class EarlierGroups {
                 codes[i] = Outcome.EXPIRED.code();
             }
         }
-        List<CompletableFuture<Void>> asked = byTickToAsk.entrySet().stream()
+        List<CompletableFuture<Outcomes>> asked = byTickToAsk.entrySet().stream()
                 .map(each -> ask(sender, save, each.getKey(), each.getValue().toIntArray(), codes))
                 .toList();
         return Futures.all(asked).thenApply(_ -> Outcomes.decided(codes, codes.length));
@@ -97,13 +97,12 @@ public final class EarlierGroups {
     }
 
     /** Any answer but that the fix is not there takes the place of the first, even that the group cannot be reached. */
-    private CompletableFuture<Void> ask(long sender, Save save, long tick, int[] indexes, byte[] codes) {
+    private CompletableFuture<Outcomes> ask(long sender, Save save, long tick, int[] indexes, byte[] codes) {
         Save search = save.searchIn(tick, indexes);
-        return forwarder
-                .save(sender, search)
-                .thenCompose(found -> seekRefused(sender, search, found))
-                .thenAccept(found -> {
-                    for (int i = 0; i < indexes.length; i++) {
+        return Futures.after(
+                forwarder.save(sender, search).thenCompose(found -> seekRefused(sender, search, found)),
+                (found, failure) -> {
+                    for (int i = 0; failure == null && i < indexes.length; i++) {
                         byte code = found.outcome(i);
                         if (!PositionTable.isLate(code) && code != Outcome.EXPIRED.code()) {
                             codes[indexes[i]] = code;
