@@ -211,7 +211,7 @@ final class Appender extends LogAppenderBase {
     private CompletableFuture<Integer> roundTripInTurn() {
         long lag = getRaftLog().getLastCommittedIndex() + 1 - getFollower().getNextIndex();
         long within = isJoining() ? others.joinersDeadlineMillis() : CatchUpPace.RETURN_MILLIS;
-        CatchUpPace.Turn turn = pace.turn(lag, within, LocalServer.millis());
+        CatchUpPace.Turn turn = pace.turn(lag, within, local.spareTime().isNearAClose(), LocalServer.millis());
         if (lag <= CatchUpPace.NEAR_ENTRIES || !others.commitWithout(follower)) {
             return roundTrip();
         }

@@ -8,7 +8,6 @@ public final class CatchUpPace {
     public enum Turn {
         NOW,
         IN_SPARE_TIME,
-        /** The disks and the link rest for as long as the last batch took, so slow ones are given less. */
         NOT_YET
     }
 
@@ -29,8 +28,8 @@ public final class CatchUpPace {
     private long answeredAt;
     private long restMillis;
 
-    /** For a follower that lacks so many committed entries. */
-    public Turn turn(long lag, long withinMillis, long now) {
+    /** For a follower that lacks so many committed entries. See {@link SpareTime#isNearAClose}. */
+    public Turn turn(long lag, long withinMillis, boolean isNearAClose, long now) {
         if (lag <= NEAR_ENTRIES) {
             restart();
             return Turn.NOW;
@@ -40,9 +39,13 @@ public final class CatchUpPace {
             noteBatch(0, now);
         }
         mostLag = Math.max(mostLag, lag);
+        if (isNearAClose) {
+            return Turn.NOT_YET;
+        }
         if (lag * withinMillis >= mostLag * (beganAt + withinMillis - now) || now - answeredAt >= LONGEST_WAIT_MILLIS) {
             return Turn.NOW;
         }
+        // The disks and the link rest for as long as the last batch took, so slow ones are given less.
         return now - answeredAt < restMillis ? Turn.NOT_YET : Turn.IN_SPARE_TIME;
     }
 

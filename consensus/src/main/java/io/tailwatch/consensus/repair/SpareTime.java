@@ -4,7 +4,7 @@ import io.tailwatch.model.Schedule;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** When this server may send or take a batch of old entries, for all of its replicas that catch up together. Thread-safe. */
+/** When this server has time to send or take a batch of old entries. All of its replicas that catch up share that. Thread-safe. */
 public final class SpareTime {
     /** What a disk or a link can carry beside the tick. */
     public static final int BYTES_PER_MILLI = 32_000;
@@ -23,7 +23,7 @@ public final class SpareTime {
     }
 
     public synchronized boolean isNow(long now) {
-        return now >= freeAt && !isNearAClose() && hasIdleCore.getAsBoolean();
+        return now >= freeAt && hasIdleCore.getAsBoolean();
     }
 
     /** Also for a batch that could not wait, so that the others make way for it. */
@@ -32,7 +32,7 @@ public final class SpareTime {
     }
 
     /** Cores idle then, but all wait for the disks and links: for the last positions, the seal and the paths. */
-    private boolean isNearAClose() {
+    public boolean isNearAClose() {
         if (schedule.manual()) {
             return false;
         }
