@@ -21,7 +21,7 @@ class CatchUpPaceTest {
         long now = 0;
         for (; lag > CatchUpPace.NEAR_ENTRIES; now += 10) {
             lag += now % 100 == 0 ? 1 : 0;
-            boolean isNearAClose = now % 1_000 < 325;
+            boolean isNearAClose = now % 1_000 >= 675;
             while (pace.turn(lag, deadline, isNearAClose, now) == Turn.NOW && lag > CatchUpPace.NEAR_ENTRIES) {
                 assertThat(isNearAClose).isFalse();
                 lag -= 2;
