@@ -77,17 +77,34 @@ class LastMomentTest {
     }
 
     @Test
-    void twoSlowTicksMoveTheLastMomentAndRegionsAreTold() {
+    void slowWritesMoveTheLastMomentAndRegionsAreTold() {
         Client feed = gateway.feed("a", TICK);
         gateway.run(TICK, TICK + 2);
         assertThat(gateway.stores.get(1).times().gatewaysMillis()).isEqualTo(100);
         feed.delayMillis = 200;
-        gateway.run(TICK + 3, TICK + 4);
-        findAFew(TICK + 5, 600);
-        passTo(TICK + 5, 1500);
+        gateway.run(TICK + 3, TICK + 5);
+        findAFew(TICK + 6, 600);
+        passTo(TICK + 6, 1500);
 
         assertThat(feed.statuses()).endsWith(" " + aFew("e"));
         assertThat(gateway.stores.get(1).times().gatewaysMillis()).isBetween(250L, 300L);
+    }
+
+    @Test
+    void underLastingOverloadAPauseMakesNothingLateAndAfterItTheLastMomentIsTheCutoffAgain() {
+        Client feed = gateway.feed("a", TICK);
+        for (long tick = TICK; tick < TICK + 9; tick++) {
+            findAFew(tick, 700);
+        }
+        findAFew(TICK + 9, 700);
+        feed.delayMillis = 150;
+        passTo(TICK + 9, 990);
+        feed.delayMillis = 0;
+        passTo(TICK + 9, 1100);
+        assertThat(feed.statuses()).endsWith(aFew("e")).doesNotContain("l");
+
+        gateway.run(TICK + 11, TICK + 17);
+        assertThat(gateway.stores.get(1).times().gatewaysMillis()).isEqualTo(100);
     }
 
     @Test
