@@ -101,4 +101,9 @@ public interface HostedGroups extends Groups {
      * elsewhere do not count. Nor do those with too few voters up, once its replica of the control group is vouched for.
      */
     boolean ready();
+
+    /** Whether it is ready, or has read its own logs and only waits to be sent the rest by shards that go on without it. */
+    default boolean hasReplayed() {
+        return ready();
+    }
 }

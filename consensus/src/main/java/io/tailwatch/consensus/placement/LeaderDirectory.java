@@ -147,6 +147,11 @@ public final class LeaderDirectory {
 
     /** See {@link HostedGroups#ready}. A leader's claim may be about the process before this one, so it is not enough. */
     public boolean isReady(int self, TargetPlacement placement, IntPredicate isVouchedFor) {
+        return awaited(self, placement, isVouchedFor).isEmpty();
+    }
+
+    /** The groups that keep the server from being {@link #isReady ready}. */
+    public List<Integer> awaited(int self, TargetPlacement placement, IntPredicate isVouchedFor) {
         // A replica that comes here later catches up before it votes, unless it takes a free voter slot.
         Predicate<Integer> hasVoterSlot = group -> voters(group).contains(self)
                 || (placement.hasFreeVoterSlot(group, voters(group))
@@ -162,7 +167,8 @@ public final class LeaderDirectory {
         Predicate<Integer> counts =
                 group -> hasQuorum(group, this::mayVote) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
-                .noneMatch(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group));
+                .filter(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group))
+                .toList();
     }
 
     /** A server that has just started suspects all that it has yet to meet. */

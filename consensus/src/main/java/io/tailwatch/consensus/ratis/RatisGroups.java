@@ -368,13 +368,23 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean ready() {
+        return takesPart() && directory.isReady(local.self(), placement, this::isVouchedFor);
+    }
+
+    @Override
+    public boolean hasReplayed() {
         return takesPart()
-                && directory.isReady(
-                        local.self(),
-                        placement,
-                        group -> keeperOf(group)
-                                .filter(ReplicaKeeper::isVouchedFor)
-                                .isPresent());
+                && directory.awaited(local.self(), placement, this::isVouchedFor).stream()
+                        .allMatch(group -> group != CONTROL
+                                && directory.leader(group).isPresent()
+                                && replicas(group).size() >= majority(group)
+                                && keeperOf(group)
+                                        .filter(ReplicaKeeper::hasReplayed)
+                                        .isPresent());
+    }
+
+    private boolean isVouchedFor(int group) {
+        return keeperOf(group).filter(ReplicaKeeper::isVouchedFor).isPresent();
     }
 
     @Override

@@ -57,6 +57,28 @@ class BacklogTest {
     }
 
     @Test
+    void aServerThatIsBackHasReplayedBeforeItIsReady() {
+        try (var cluster = started()) {
+            int follower = (cluster.leader(SHARD) + 1) % 3;
+            cluster.stop(follower);
+            cluster.commit(SHARD, 3, 8);
+            await(
+                    "it is missed",
+                    () -> !cluster.get(cluster.leader(SHARD)).replicas(SHARD).contains(follower));
+            cluster.refuse((to, request) -> to == follower
+                    && Messenger.group(request) == SHARD
+                    && Messenger.kind(request) == Messenger.Kind.APPEND);
+
+            cluster.start(follower);
+            await("it has replayed", cluster.get(follower)::hasReplayed);
+            assertThat(cluster.get(follower).ready()).isFalse();
+
+            feedAgain(cluster);
+            await("it is ready", cluster.get(follower)::ready);
+        }
+    }
+
+    @Test
     void oneThatTheGroupNeedsWaitsForNothing() {
         try (var cluster = started()) {
             int leader = cluster.leader(SHARD);
