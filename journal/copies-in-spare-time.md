@@ -7,7 +7,7 @@ On ten machines that cost the day 25 ticks of results in one run, with disks tha
 | --- | ---: | ---: | ---: | ---: |
 | Before the copies | 34 | 29 | 175 | 658 |
 | During them | 49 | 75 | 303 | 841 |
-| During them now, in another run | 38 | 42 | 228 | KERNEL |
+| During them now, in another run | 38 | 42 | 228 | 740 |
 
 There were four causes.
 

@@ -1,5 +1,7 @@
 # Hosting groups that come and go
 
+> **Partly overturned.** New replicas now wait in one queue, in which a succeeded generation goes last: see [copies-in-spare-time](copies-in-spare-time.md).
+
 ## The problem
 
 A server made its groups once, at its start: a list indexed by shard. With [leases](lease.md) a shard gets a new Raft group whenever its last is lost, and the old one stays until its ticks expire.
