@@ -44,12 +44,23 @@ With no spare time at all, one lost server of ten mostly means 205 s. A zone mea
 
 ## What it gains
 
-RUNS
+Six servers of one core in three zones, with the day at 1.2M vehicles and 20,000 queries, beside other work. A zone lost power for 60 s. *Before* is 5aed5b84, and *now* has only this change: the last pair also the giving up of unwanted moves, and the pause near a close.
+The first pair lost different zones. Losses are in ticks' worth of results, and CPU and bytes are a server's for a second. Each run's six samples equalled the oracle, and all positions were saved from 23 s to the return.
+
+| Seed | Build | Until 23 s, before any copy: lost | Saved | Then until the return: lost | CPU, ms | Written, MB | The next 65 s: lost | Saved | CPU, ms |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 7101 | Before | 4.2 | 100% | 1.9 | 793 | 23 | 6.4 | 99.97% | 853 |
+| 7101 | Now | 9.6 | 98.60% | 0.7 | 798 | 14 | 1.4 | 100% | 811 |
+| 7102 | Before | 9.3 | 99.96% | 11.7 | 939 | 22 | 11.5 | 99.91% | 904 |
+| 7102 | Now | 12.0 | 97.59% | 3.7 | 936 | 11 | 2.2 | 100% | 853 |
+
+The servers were full, so their CPU hardly differs. These logs were an eighth of the day's. The last column's losses include the moves of regions to cold servers, which came later in the new build.
+**The new build refused more positions at the loss itself,** in the two seconds after the elections. No code of this change runs then, and it was not traced.
 
 ## Wrong guesses
 
 - *A returning server is in no hurry.* It began its warm-up only when it was ready, and so got its region 43 to 50 s after its start, not 12. The seven others lost 5% to 15% of the day's results for 25 ticks meanwhile, on hosts that took a tenth of their cores.
-  A region needs no replica, so the warm-up now begins when the server has read its own logs. `/readyz` still waits for the replicas, since another server may be stopped then.
+  A region needs no replica, so the warm-up now begins when the server has read its own logs. `/readyz` still waits for the replicas, since another server may be stopped then. On one core the warm-up then began 16 s after the start, not 32, in one run each.
 - *Spare time will do most of it.* On the ten machines a returning zone's backlog took the whole 30 s, so the deadline set its pace. A quarter of it went while regions waited for paths. Overdue batches now keep clear of the close too, which was not measured alone.
 - *The lag is greatest at the start.* A follower that answers and takes nothing falls further behind, and was then overdue from its first batch.
 

@@ -27,7 +27,8 @@ The limits are arithmetic: 12 ns for a cache miss, 0.15 ns to copy or encrypt a 
 | Checkpoints | `groups-disk` | 0.3 | | 1 | | They hold no positions |
 | **All** | | **370** | **105** | **667** | **125** | |
 
-Serving paths took 68 ms more. The whole server sent 16.3 MB in 1,000 packets, took 24.4 MB in 2,000, wrote 21.2 MB and woke 1,960 times. SYSCALLS
+Serving paths took 68 ms more. The whole server sent 16.3 MB in 1,000 packets, took 24.4 MB in 2,000, wrote 21.2 MB and woke 1,960 times.
+A server of the smaller rig below made 5,300 system calls a second: 2,700 `futex`, 480 polls, 590 receives, 490 sends, 240 other writes, 70 to files and 60 syncs.
 
 On ten separate machines the tunnel and the kernel's own threads add 400 ms a second by day. Over five periods of the day and the peak, that is about 320 ms, and 4 for each megabyte sent. It includes the sampler's 30.
 
