@@ -52,10 +52,6 @@ public interface Platform extends AutoCloseable {
     /** Monotonic time. */
     long nanos();
 
-    default MachineTime machineTime() {
-        return MachineTime.UNKNOWN;
-    }
-
     /** This machine's own clock, which may be wrong. */
     InstantSource wall();
 

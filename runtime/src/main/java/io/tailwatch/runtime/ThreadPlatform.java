@@ -86,11 +86,6 @@ public final class ThreadPlatform implements Platform {
     }
 
     @Override
-    public MachineTime machineTime() {
-        return MachineTime.read();
-    }
-
-    @Override
     public TickTrace trace() {
         return trace;
     }
