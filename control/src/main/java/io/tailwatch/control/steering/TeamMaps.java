@@ -37,8 +37,10 @@ final class TeamMaps {
     /**
      * Each server keeps a part of the region that it has, so no path is loaded and no query is cold. Every stretch of the curve is divided
      * among its owners by the sizes of their teams, which gives all servers an equal cost if each team's had.
+     *
+     * @param away servers that get nothing. Some team has none of them, and it takes less of the other stretches for having theirs alone.
      */
-    static RegionMap merged(List<RegionMap> teams, Collection<CostProfile> profiles) {
+    static RegionMap merged(List<RegionMap> teams, Collection<Integer> away, Collection<CostProfile> profiles) {
         TeamMaps maps = new TeamMaps(profiles);
         NavigableSet<Cut> starts = new TreeSet<>();
         teams.forEach(map -> IntStream.range(0, map.owners().length).forEach(range -> starts.add(map.start(range))));
@@ -49,16 +51,22 @@ final class TeamMaps {
             maps.divide(
                     maps.costs.subMap(start, true, end == null ? Cut.END : end, false),
                     order.stream()
-                            .map(map -> new Share(map.owner(start.key(), start.vehicle()), map.servers().length))
+                            .map(map -> new Share(map.owner(start.key(), start.vehicle()), weight(map, away)))
+                            .filter(share -> !away.contains(share.server))
                             .toList());
             // The last owner may then go on into the next stretch, which keeps the ranges few.
             order = order.reversed();
         }
         int[] servers = teams.stream()
                 .flatMapToInt(map -> Arrays.stream(map.servers()))
+                .filter(server -> !away.contains(server))
                 .sorted()
                 .toArray();
         return RegionMap.of(0, servers, maps.ownerFrom);
+    }
+
+    private static int weight(RegionMap team, Collection<Integer> away) {
+        return Math.max(1, team.servers().length - (away.stream().anyMatch(team::includes) ? 0 : away.size()));
     }
 
     private void divide(NavigableMap<Cut, Double> pieces, List<Share> shares) {

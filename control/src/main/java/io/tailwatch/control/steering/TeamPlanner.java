@@ -9,6 +9,7 @@ import io.tailwatch.control.steering.MapPlanner.Turn;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.paths.Window;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,12 +55,16 @@ final class TeamPlanner {
     private long changedTick;
 
     TeamPlanner(
-            Liveness liveness, TickClock clock, DoubleSupplier roomShare, Function<Fitness, MapPlanner> newPlanner) {
+            Liveness liveness,
+            TickClock clock,
+            DoubleSupplier roomShare,
+            Window window,
+            Function<Fitness, MapPlanner> newPlanner) {
         this.liveness = liveness;
         this.clock = clock;
         this.newPlanner = newPlanner;
         fitness = new Fitness(liveness);
-        rule = new TeamRule(liveness, fitness, roomShare);
+        rule = new TeamRule(liveness, fitness, roomShare, window);
         waits = new TeamWaits(fitness, rule);
         planners.put(0, newPlanner.apply(fitness));
     }
@@ -95,7 +101,7 @@ final class TeamPlanner {
                 .flatMap(team -> planner(team.id()).rehearsal(team));
     }
 
-    /** The first of these that applies: the first map, the end of a team that cannot go on, a recovery, a merge, a new team, and a move within one. */
+    /** The first of these that applies: the first map, the end of a team that cannot go on, a merge in place of a recovery, a recovery, a merge, a new team, and a move within one. */
     Optional<Making> next(ClusterState state, long nowNanos) {
         int[] up = fitness.noteUp(state);
         if (up.length == 0) {
@@ -123,6 +129,7 @@ final class TeamPlanner {
                         hasBegun))
                 .toList();
         return firstOf(turns, turn -> end(turns, turn))
+                .or(() -> firstOf(turns, turn -> mergeRemnant(teams, turn)))
                 .or(() -> firstOf(turns, turn -> planner(turn.team().id()).recovery(turn)))
                 .or(() -> rule.wanted() < teams.size() ? merge(state, teams, tick) : Optional.empty())
                 .or(() -> rule.wanted() > teams.size() ? found(state, lineup.getLast(), tick) : Optional.empty())
@@ -211,17 +218,45 @@ final class TeamPlanner {
     private Optional<Making> merge(ClusterState state, List<Team> teams, long tick) {
         Team heir =
                 teams.stream().filter(team -> team.hasBegunBy(tick)).findFirst().orElse(teams.getFirst());
-        if (heir.plansAfter(tick) > 1
-                || !teams.stream().flatMap(team -> team.servers().stream()).allMatch(liveness::isUp)) {
+        return teams.stream().flatMap(team -> team.servers().stream()).allMatch(liveness::isUp)
+                ? mergeInto(heir, state, teams, _ -> true, tick, rule.isInHaste())
+                : Optional.empty();
+    }
+
+    /** The rest of one of two teams would load its lost servers' paths only to have no time for them, while the other holds those already. */
+    private Optional<Making> mergeRemnant(List<Team> teams, Turn turn) {
+        Team broken = turn.team();
+        IntPredicate isWell = server -> fitness.isWell(turn.state(), server);
+        if (teams.size() != 2
+                || !broken.hasBegunBy(turn.tick())
+                || serversLeft(turn) == broken.servers().size()
+                || !rule.lacksOnlyTimeOn(turn.state(), (int)
+                        broken.servers().stream().filter(isWell::test).count())) {
+            return Optional.empty();
+        }
+        return teams.stream()
+                .filter(other -> other.hasBegunBy(turn.tick())
+                        && other.servers().stream().allMatch(isWell::test))
+                .findFirst()
+                .flatMap(whole -> mergeInto(whole, turn.state(), teams, isWell, turn.tick(), true));
+    }
+
+    private Optional<Making> mergeInto(
+            Team heir, ClusterState state, List<Team> teams, IntPredicate stays, long tick, boolean inHaste) {
+        if (heir.plansAfter(tick) > 1) {
             return Optional.empty();
         }
         long fromTick = teams.stream()
                 .mapToLong(team -> team.latest().fromTick())
-                .reduce(rule.isInHaste() ? tick + MERGE_LEAD_TICKS : Cadence.firstTick(tick), Math::max);
+                .reduce(inHaste ? tick + MERGE_LEAD_TICKS : Cadence.firstTick(tick), Math::max);
+        List<Integer> away = teams.stream()
+                .flatMap(team -> team.servers().stream())
+                .filter(server -> !stays.test(server))
+                .toList();
         List<RegionMap> maps = teams.stream().map(team -> team.latest().map()).toList();
         List<CostProfile> profiles = planner(heir.id()).profiles(heir);
         planner(heir.id()).awaitReportsFrom(fromTick);
-        return planned(state, () -> new MapPlan(fromTick, TeamMaps.merged(maps, profiles), heir.id()));
+        return planned(state, () -> new MapPlan(fromTick, TeamMaps.merged(maps, away, profiles), heir.id()));
     }
 
     private Optional<Making> found(ClusterState state, List<Integer> servers, long tick) {

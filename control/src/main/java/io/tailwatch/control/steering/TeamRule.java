@@ -2,6 +2,7 @@ package io.tailwatch.control.steering;
 
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Team;
+import io.tailwatch.paths.Window;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
@@ -40,6 +41,9 @@ final class TeamRule {
     /** As the memory account allows for. */
     private static final double UNEVEN = 1.25;
 
+    /** While paths fill their windows, matching may come to take this many times as long. A country by day did. */
+    private static final double MOST_GROWTH = 2;
+
     /** Ticks that speak for a change count up, and the others down, since a move or the compiler makes some dear. */
     private static final int TICKS_TO_FORM = 10;
 
@@ -60,6 +64,7 @@ final class TeamRule {
     private final Liveness liveness;
     private final Fitness fitness;
     private final DoubleSupplier roomShare;
+    private final Window window;
 
     private int present;
     private int wanted = 1;
@@ -68,6 +73,7 @@ final class TeamRule {
     private boolean inHaste;
 
     private long reviewedTick = Long.MIN_VALUE;
+    private int workedTicks;
     private int roomyTicks;
     private int tightTicks;
     private int hastyTicks;
@@ -76,7 +82,8 @@ final class TeamRule {
     private int restTicks = LEAST_REST_TICKS;
 
     /** @param roomShare the most of all paths and queries that a region has room for, which may be more than 1 */
-    TeamRule(Liveness liveness, Fitness fitness, DoubleSupplier roomShare) {
+    TeamRule(Liveness liveness, Fitness fitness, DoubleSupplier roomShare, Window window) {
+        this.window = window;
         this.liveness = liveness;
         this.fitness = fitness;
         this.roomShare = roomShare;
@@ -106,6 +113,11 @@ final class TeamRule {
     boolean hasTimeOn(ClusterState state, int servers) {
         return servers >= LEAST_SERVERS
                 && leastTimeNeeded(state.teams().staying(), servers).orElse(1) <= TO_STAY.time;
+    }
+
+    /** Whether so many are enough for a team, but have no time for one's work. */
+    boolean lacksOnlyTimeOn(ClusterState state, int servers) {
+        return servers >= LEAST_SERVERS && !hasTimeOn(state, servers);
     }
 
     boolean hasRoomOn(long servers) {
@@ -145,6 +157,7 @@ final class TeamRule {
             return;
         }
         reviewedTick = tick;
+        workedTicks = Math.clamp(workedTicks + (hasWork(state.teams().staying()) ? 1 : -1), 0, window.size());
         Optional<TeamLimit> againstWanted = wanted == 1 ? Optional.empty() : objection(state, wanted, TO_STAY);
         hasTime = againstWanted.isEmpty();
         if (LOG.isDebugEnabled()) {
@@ -162,13 +175,18 @@ final class TeamRule {
         tightTicks = Math.max(0, tightTicks - 1);
         hastyTicks = 0;
         if (wanted == present) {
-            Optional<TeamLimit> againstMore = objection(state, wanted + 1, wanted == 1 ? TO_FORM : TO_FORM_A_THIRD);
+            Optional<TeamLimit> againstMore = objection(state, wanted + 1, toForm());
             roomyTicks = Math.clamp(roomyTicks + (againstMore.isPresent() ? -1 : 1), 0, TICKS_TO_FORM);
             limit = againstMore.orElse(tick < restsUntilTick ? TeamLimit.RESTING : TeamLimit.FORMING);
             if (roomyTicks >= TICKS_TO_FORM && tick >= restsUntilTick) {
                 want(present + 1);
             }
         }
+    }
+
+    private Limits toForm() {
+        Limits steady = wanted == 1 ? TO_FORM : TO_FORM_A_THIRD;
+        return new Limits(steady.time * Math.max(1 / MOST_GROWTH, (double) workedTicks / window.size()), steady.memory);
     }
 
     private void doubt(ClusterState state, TeamLimit objection, long tick) {
@@ -242,14 +260,17 @@ final class TeamRule {
         if (time.isEmpty()) {
             return Optional.of(TeamLimit.STARTING);
         }
-        if (teams.stream().flatMap(team -> team.servers().stream()).noneMatch(this::hasWork)) {
+        if (!hasWork(teams)) {
             return Optional.of(TeamLimit.IDLE);
         }
         return time.getAsDouble() > limits.time ? Optional.of(TeamLimit.TIME) : Optional.empty();
     }
 
-    private boolean hasWork(int server) {
-        return RegionLoad.of(liveness, server).filter(RegionLoad::hasWork).isPresent();
+    private boolean hasWork(List<Team> teams) {
+        return teams.stream()
+                .flatMap(team -> team.servers().stream())
+                .flatMap(server -> RegionLoad.of(liveness, server).stream())
+                .anyMatch(RegionLoad::hasWork);
     }
 
     private double memoryNeeded(long servers) {

@@ -10,6 +10,7 @@ import io.tailwatch.paths.map.Cut;
 import io.tailwatch.paths.map.RegionMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ class TeamMapsTest {
                     .limit(2 + seed % 2)
                     .map(servers -> TeamMaps.first(servers, profiles))
                     .toList();
-            RegionMap merged = TeamMaps.merged(teams, profiles);
+            RegionMap merged = TeamMaps.merged(teams, List.of(), profiles);
 
             assertThat(pieces)
                     .allSatisfy(piece ->
@@ -40,6 +41,29 @@ class TeamMapsTest {
                                 .sum())
                         .isCloseTo(even, withinPercentage(5));
             }
+        }
+    }
+
+    @Test
+    void soDoesOneWithoutATeamsLostServersThoughOnlyBetweenTheTeams() {
+        List<Piece> pieces = LongStream.range(0, 1200)
+                .mapToObj(i -> new Piece(new Cut(1 + i, 0), 1, 100))
+                .toList();
+        List<CostProfile> profiles = List.of(new CostProfile(0, pieces, 0));
+        List<RegionMap> teams = Stream.of(List.of(1, 2, 4, 5, 7, 8), List.of(0, 3, 6, 9))
+                .map(servers -> TeamMaps.first(servers, profiles))
+                .toList();
+        RegionMap merged = TeamMaps.merged(teams, List.of(1, 4, 7), profiles);
+
+        assertThat(merged.servers()).containsExactly(0, 2, 3, 5, 6, 8, 9);
+        assertThat(pieces)
+                .allSatisfy(
+                        piece -> assertThat(teams).map(map -> owner(map, piece)).contains(owner(merged, piece)));
+        for (int server : List.of(2, 5, 8)) {
+            assertThat(pieces.stream()
+                            .filter(piece -> owner(merged, piece) == server)
+                            .count())
+                    .isCloseTo(1200 / 7, withinPercentage(5));
         }
     }
 

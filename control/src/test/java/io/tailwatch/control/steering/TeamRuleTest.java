@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,39 @@ class TeamRuleTest {
     private void form() {
         run(40, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
+    }
+
+    @BeforeEach
+    void fillTheWindows() {
+        run(60, () -> 130);
+    }
+
+    @Test
+    void aNewLoadFormsNoTeamThatItWouldOutgrowAsItsWindowsFill() {
+        cluster = new SteeredCluster(5);
+        run(30, () -> 80);
+        run(15, () -> 105);
+        run(40, () -> 160);
+        assertThat(cluster.clusterState().teams().nextNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void aLightOneNeedNotWait() {
+        cluster = new SteeredCluster(5);
+        run(40, () -> 50);
+        assertThat(teams()).isEqualTo(TWO);
+    }
+
+    @Test
+    void theRestOfATeamThatHasNoTimeForItsLostServersPathsMergesInsteadOfLoadingThem() {
+        form();
+        cold.add(3);
+        run(6, () -> 180);
+        cluster.proposed.clear();
+        cluster.network.stalled.add(2);
+        run(4, () -> 180);
+        assertThat(teams()).containsExactly(List.of(0, 1, 3, 4));
+        assertThat(cluster.proposed).noneMatch(command -> command instanceof Command.Plan plan && plan.recovery());
     }
 
     @Test
@@ -141,6 +175,7 @@ class TeamRuleTest {
     @Test
     void aThirdTeamNeedsMoreTimeToSpare() {
         cluster = new SteeredCluster(6);
+        run(60, () -> 300);
         run(100, () -> 100);
         assertThat(teams()).hasSize(2);
         run(40, () -> 60);
