@@ -1,5 +1,7 @@
 # One way to give up work
 
+> **Partly overturned.** Stolen time drains nothing, and a region leaves only for servers that have the time: see [shares-by-time](shares-by-time.md).
+
 A crash cost almost nothing, but a server that was half alive stopped everybody. On 40 machines of 2 cores, a shard's leader with a disk of 20 operations a second made
 every result stale for as long as it lasted. A hung disk on the control leader silenced every stream. An orderly stop cost one or two ticks, which was more than a crash.
 Three mechanisms each moved some work for one reason: a set of spared servers, retiring, and the watch on free space.

@@ -1,6 +1,6 @@
 # Moving paths without making a result late
 
-> Followers do not work out keys any more, but [copy them](keys-on-every-replica.md). A recovery lets [own results go first](own-results-first.md).
+> Followers do not work out keys any more, but [copy them](keys-on-every-replica.md). A recovery lets [own results go first](own-results-first.md). Joiners and heirs get [shares by time](shares-by-time.md).
 
 This overturns the handover in [handoff.md](handoff.md), the keys and the joining in [forty-regions.md](forty-regions.md), and the timing of maps in [partitioning.md](partitioning.md).
 

@@ -1,6 +1,6 @@
 # Teams: computing every result twice while there is time
 
-> **Partly overturned.** A [covered team](covered-teams.md) waits for its server, and teams that are short of time drop duplicates before they merge.
+> **Partly overturned.** A [covered team](covered-teams.md) waits for its server, and teams that are short of time drop duplicates before they merge. A new load [counts for more](shares-by-time.md#teams).
 
 Each result had one server that could make it. So a pause of 1.3 to 1.6 s cost 0.2 to 0.5 of a tick, while most cores idled. On ten shared machines the country by day was 99.29% and 99.76% on time,
 and the two clusters missed different ticks. Matching is a function of the sealed log, so spare servers can do it again. A *team* holds all paths under its own map, and a gateway takes the first exact result.

@@ -1,5 +1,7 @@
 # Ten cities on twenty machines
 
+> **Partly overturned.** Stolen time no longer drains a server: see [shares-by-time](shares-by-time.md).
+
 ## The question
 
 Are ten clean cities, 20M vehicles and 500,000 queries, 99.9% on time from the 20th tick on 20 servers of 4 cores, with 99.99% of timely positions saved? Are they on 12?
