@@ -1,5 +1,6 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.runtime.DiagnosticCommands;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.disk.PageCache;
@@ -10,8 +11,6 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.management.JMException;
-import javax.management.ObjectName;
 
 /**
  * Touches the heap before a pause copies into it. A virtual machine that must get the pages from its host takes 3 ms a
@@ -99,12 +98,7 @@ public final class HeapGrowth {
 
     /** Empty under any other collector. */
     private static OptionalLong heapStart() {
-        try {
-            Matcher start = G1_START.matcher((String) ManagementFactory.getPlatformMBeanServer()
-                    .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcHeapInfo", null, null));
-            return start.find() ? OptionalLong.of(Long.parseUnsignedLong(start.group(1), 16)) : OptionalLong.empty();
-        } catch (JMException notHotSpot) {
-            return OptionalLong.empty();
-        }
+        Matcher start = G1_START.matcher(DiagnosticCommands.run("gcHeapInfo"));
+        return start.find() ? OptionalLong.of(Long.parseUnsignedLong(start.group(1), 16)) : OptionalLong.empty();
     }
 }
