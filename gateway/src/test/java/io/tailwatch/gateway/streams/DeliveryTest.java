@@ -65,7 +65,7 @@ class DeliveryTest {
     }
 
     @Test
-    void aRegionWithFewResultsIsAskedForAllOfThemAndNotSentALongList() {
+    void aLongListIsNotSentAgainInEachTick() {
         gateway.add("b", 1, LongStream.range(0, 3000).map(i -> REGIONS * i));
         gateway.add("b", 1, LongStream.of(1, 2));
         gateway.add("other", 1, LongStream.of(4, 5));
@@ -640,6 +640,27 @@ class DeliveryTest {
         gateway.run(START + 1, START + 2);
         assertThat(client.receivedMillis.get(0) - WALL.closeMillis(START + 1)).isBetween(30L, 35L);
         assertThat(client.receivedMillis.get(1) - WALL.closeMillis(START + 2)).isBetween(20L, 25L);
+    }
+
+    @Test
+    void whereEveryCopyIsSlowAPartIsSentOnceUnlessItsHolderFallsQuiet() {
+        begin(1);
+        long before = gateway.copyBytes;
+        gateway.run(START + 1, START + 1);
+        long ofATick = gateway.copyBytes - before;
+        gateway.copyMillis = 100;
+        gateway.run(START + 2, START + 8);
+        gateway.pass(900);
+        before = gateway.copyBytes;
+        gateway.run(START + 9, START + 9);
+        gateway.pass(900);
+        assertThat(gateway.copyBytes - before).isEqualTo(ofATick);
+
+        before = gateway.copyBytes;
+        gateway.run(START + 10, START + 10);
+        gateway.quiet.addAll(List.of(0, 1, 2));
+        gateway.pass(120);
+        assertThat(gateway.copyBytes - before).isGreaterThan(ofATick * 3 / 2);
     }
 
     @Test

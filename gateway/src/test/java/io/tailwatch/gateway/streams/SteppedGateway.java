@@ -91,6 +91,7 @@ final class SteppedGateway {
     final Streams streams;
     int requests;
     long requestBytes;
+    long copyBytes;
 
     private final Map<Integer, Object> runs = new HashMap<>();
     private final IntFunction<ResultSpace> spaces;
@@ -342,7 +343,8 @@ final class SteppedGateway {
     private Client open(Subject subject, Format format, long from) {
         Client client = new Client();
         client.pieces = format == Format.BINARY_IN_PIECES ? new FeedPieces() : null;
-        var _ = streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
+        client.handle = streams.open(
+                        new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }
@@ -468,6 +470,7 @@ final class SteppedGateway {
                 requests += topic == Topic.RESULTS ? 1 : 0;
                 requestBytes += topic == Topic.RESULTS ? request.length : 0;
                 boolean isCopy = topic == Topic.RESULT_COPY;
+                copyBytes += isCopy ? request.length : 0;
                 CompletableFuture<byte[]> reply = new CompletableFuture<>();
                 BooleanSupplier connected = () ->
                         !silent.contains(server) && !silent.contains(self) && (!isCopy || run.equals(runs.get(self)));

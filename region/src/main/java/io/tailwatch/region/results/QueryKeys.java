@@ -2,6 +2,7 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.paths.BloomFilter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,23 +10,45 @@ import org.jspecify.annotations.Nullable;
  * passes for one of them. Thread-safe.
  */
 final class QueryKeys {
-    static final QueryKeys ALL = new QueryKeys(new byte[0]);
+    static final QueryKeys NONE = new QueryKeys(new byte[0]);
 
     private final ByteBuffer keys;
+
+    /** Has its first keys. Its filter is copied, since making a long list's takes as long as answering for a whole search. */
+    private final @Nullable QueryKeys base;
 
     /** It fits a core's own cache. */
     private @Nullable BloomFilter filter;
 
     QueryKeys(byte[] encoded) {
+        this(encoded, null);
+    }
+
+    private QueryKeys(byte[] encoded, @Nullable QueryKeys base) {
         keys = ByteBuffer.wrap(encoded);
+        this.base = base;
     }
 
     static QueryKeys of(long[] ids) {
-        ByteBuffer keys = ByteBuffer.allocate(Integer.BYTES * ids.length);
-        for (long id : ids) {
-            keys.putInt(keyOf(id));
-        }
-        return new QueryKeys(keys.array());
+        return ofKeys(Arrays.stream(ids).mapToInt(QueryKeys::keyOf).toArray());
+    }
+
+    static QueryKeys ofKeys(int[] keys) {
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * keys.length);
+        bytes.asIntBuffer().put(keys);
+        return new QueryKeys(bytes.array());
+    }
+
+    /** For a few keys that it does not have. */
+    QueryKeys plus(QueryKeys more) {
+        return more.size() == 0
+                ? this
+                : new QueryKeys(
+                        ByteBuffer.allocate(keys.limit() + more.keys.limit())
+                                .put(encoded())
+                                .put(more.encoded())
+                                .array(),
+                        this);
     }
 
     static int keyOf(long query) {
@@ -36,10 +59,6 @@ final class QueryKeys {
         return keys.array();
     }
 
-    boolean isAll() {
-        return size() == 0;
-    }
-
     int size() {
         return keys.limit() / Integer.BYTES;
     }
@@ -48,11 +67,10 @@ final class QueryKeys {
         return keys.getInt(index * Integer.BYTES);
     }
 
-    /** Null if all are wanted. */
-    synchronized @Nullable BloomFilter filter() {
-        if (filter == null && !isAll()) {
-            filter = new BloomFilter(size());
-            for (int i = 0; i < size(); i++) {
+    synchronized BloomFilter filter() {
+        if (filter == null) {
+            filter = base == null ? new BloomFilter(size()) : new BloomFilter(base.filter());
+            for (int i = base == null ? 0 : base.size(); i < size(); i++) {
                 filter.add(get(i));
             }
         }
