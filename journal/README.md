@@ -95,6 +95,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-cost-of-the-log](the-cost-of-the-log.md) | What does the log cost, running and restarting? | It follows entries, so there are fewer shards. Replaying early was dropped. | In part. Replicas do replay early, in another way: see [power-cut](power-cut.md). |
 | [the-cost-of-a-position](the-cost-of-a-position.md) | How near is saving to its roofline? | Cache misses and the network's bytes set it; the goal is missed | Yes |
 | [near-the-roofline](near-the-roofline.md) | What lies between all but matching and its limit? | Mostly waking threads. Pauses, coordinates and small requests got cheaper. | Yes |
+| [the-wire](the-wire.md) | What does a position cost in bytes, frames and CPU, and do large messages hold up small ones? | 0.67 µs, five times its limit and flat. Bulk must be paced where it is made. | Yes |
 | [one-request-a-position](one-request-a-position.md) | Why did a lone sender save ten positions a second? | It waited for rounds, which a quiet gateway skips | Yes |
 | [one-senders-flood](one-senders-flood.md) | How is a flood kept from other senders? | A debt for each sender, checked before the body is read | Yes |
 | [two-forms](two-forms.md) | What if a request gives one value twice? | An empty form is absent, and forms that disagree are refused | Yes |
@@ -157,6 +158,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [heartbeats-and-clocks](heartbeats-and-clocks.md) | How is a death noticed within a tick, and a wrong clock outvoted? | Six neighbours, a lease, and bounds on every peer's clock | In part. The monotonic clock is checked too, and a zone is not waited for: see [slipping-clocks](slipping-clocks.md). |
 | [slipping-clocks](slipping-clocks.md) | What if the monotonic clock stops or leaps, or a whole zone falls silent? | Seals and events wait for a round trip. A zone is lost at once. | Yes |
 | [draining](draining.md) | How does a slow, full or stopping server cost no more than a dead one? | It compares its waits with the others', and announces what it gives up | Yes |
+| [copies-in-spare-time](copies-in-spare-time.md) | How does copying replicas cost no tick? | One to a server at a time, on idle cores, by a deadline | Yes |
 | [zones](zones.md) | How does a cluster outlive a third of its servers? | A server with no zone is a zone by itself, so one rule places everything | Yes |
 | [cold-joiners](cold-joiners.md) | Why did a restart cost more than the stop? | One region with cold code made every costly rider late, so a joiner warms up first | Yes |
 | [stuck-replicas](stuck-replicas.md) | Why did some replicas never join, and what does consensus add to a restart? | A full queue dropped a step. Replaying is most of a restart. | Yes |
@@ -188,6 +190,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [the-peak](the-peak.md) | What does a query cost, and how do a million fit five servers? | A region gets one room, and bounds its guests' watches and probes itself. So a query is charged only where it is served. | |
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
 | [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |
+| [the-last-moment](the-last-moment.md) | Why did overload make whole ticks late? | Gateways waited for a roll call. They now stop in time if they are in touch, and sooner under lasting overload. | Yes |
+| [the-bytes-of-a-result](the-bytes-of-a-result.md) | What does a result cost in bytes, and which are waste? | 415 sent, against a least of 310. Repairs, lists and given-up records swelled the bad ticks. | Yes |
 | [fixed-cost](fixed-cost.md) | What does a server cost with no load, and at its start? | A tenth of a core, and 18 core-seconds. A quarter fewer wake-ups saved almost nothing. Capped scouts and frames in pieces did pay. | |
 | [an-idle-hour](an-idle-hour.md) | Why is an idle server still dear? | Half is its youth. Fewer heartbeats would save 7%, and other compiler flags only move the cost. | Yes |
 
