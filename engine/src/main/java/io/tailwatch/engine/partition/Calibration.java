@@ -2,8 +2,10 @@ package io.tailwatch.engine.partition;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -30,7 +32,7 @@ final class Calibration {
 
     private final Map<Integer, Double> cpuTimes = new HashMap<>();
     private final Map<Integer, Long> learntTicks = new HashMap<>();
-    private final Map<Integer, Boolean> wereCutShort = new HashMap<>();
+    private final Set<Integer> wereCutShort = new HashSet<>();
     private final Handicaps handicaps = new Handicaps();
     private final SlowStart slowStart;
 
@@ -77,14 +79,27 @@ final class Calibration {
                 fresh.put(server, profile);
             }
         });
-        handicaps.learn(fresh);
+        Set<Integer> lastinglyShort = noteCutShort(fresh);
+        handicaps.learn(fresh, lastinglyShort);
         fresh.forEach(slowStart::note);
         cpuTimes.keySet().retainAll(latest.keySet());
         if (withCpuTimes) {
             learnCpuTimes(wholeAndTimed(fresh));
-            relieve(fresh);
+            relieve(fresh, lastinglyShort);
         }
-        fresh.forEach((server, profile) -> wereCutShort.put(server, profile.isCutShort()));
+    }
+
+    /** Gives those that were cut short in two reports running. One says little, since a move or a recovery does that to its takers. */
+    private Set<Integer> noteCutShort(Map<Integer, CostProfile> fresh) {
+        Set<Integer> lasting = new HashSet<>();
+        fresh.forEach((server, profile) -> {
+            if (!profile.isCutShort()) {
+                wereCutShort.remove(server);
+            } else if (!wereCutShort.add(server)) {
+                lasting.add(server);
+            }
+        });
+        return lasting;
     }
 
     private void learnCpuTimes(Map<Integer, CostProfile> fresh) {
@@ -110,11 +125,11 @@ final class Calibration {
         cpuTimes.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
     }
 
-    /** A region that is cut short takes no longer than the others, however much it lacks. It takes two reports to tell, since a move cuts its takers short for a few ticks. */
-    private void relieve(Map<Integer, CostProfile> fresh) {
+    /** A region that is cut short takes no longer than the others, however much it lacks. */
+    private void relieve(Map<Integer, CostProfile> fresh, Set<Integer> lastinglyShort) {
         double least = LEAST_SHORTFALL * usualTime(fresh);
         fresh.forEach((server, profile) -> {
-            if (profile.isCutShort() && wereCutShort.getOrDefault(server, false)) {
+            if (lastinglyShort.contains(server)) {
                 double most = Math.max(1, MAX_SLOWNESS / slowness(server));
                 handicaps.raise(server, Math.clamp(least / expectedTime(server, profile), 1, most));
             }

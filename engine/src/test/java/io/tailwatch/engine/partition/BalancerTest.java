@@ -90,17 +90,30 @@ class BalancerTest {
     }
 
     @Test
-    void aServerWhoseSearchesLoseHalfOfItsCoresIsRelievedByTheNextMapAndThenGetsItsShareBack() {
+    void aServerWhoseSearchesLoseHalfOfItsCoresIsRelievedAfterTwoReportsAndThenGetsItsShareBack() {
         City city = new City(6, 18).settled();
         city.mostLoad = 1.5 * city.mean();
-        city.stretch[2] = 2.2;
+        city.stretch[2] = 2.6;
         assertThat(city.busiest()).isGreaterThan(1.7);
-        city.adopt(city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN));
+        for (int report = 0; report < 2; report++) {
+            city.adopt(city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN));
+        }
         assertThat(city.busiest()).isLessThan(1.25);
         city.settled();
         city.stretch[2] = 1;
         city.settled().settled();
         assertThat(city.loads(city.map)[2] / city.mean()).isGreaterThan(0.8);
+    }
+
+    @Test
+    void aServerThatWasVerySlowHasMostOfItsShareTwoMapsAfterItHasMended() {
+        City city = new City(6, 18).settled();
+        city.stretch[2] = 4;
+        city.settled().settled().settled();
+        city.stretch[2] = 1;
+        city.step();
+        city.step();
+        assertThat(city.loads(city.map)[2] / city.mean()).isGreaterThan(0.55);
     }
 
     @Test
@@ -123,13 +136,19 @@ class BalancerTest {
     @Test
     void aRegionThatIsLoadedTooLateToSearchIsNotTakenForAFastOne() {
         City city = new City(6, 22).settled();
+        reportLoadedTooLate(city);
+        assertThat(city.loads(city.map)[2] / city.mean()).as("as an heir is once").isBetween(0.8, 1.0);
+        reportLoadedTooLate(city);
+        assertThat(city.loads(city.map)[2] / city.mean()).isLessThan(0.4);
+    }
+
+    private static void reportLoadedTooLate(City city) {
         Map<Integer, CostProfile> profiles = city.profiles(city.map);
         profiles.computeIfPresent(
                 2,
                 (_, profile) -> new CostProfile(
                         profile.tick(), profile.pieces(), profile.measuredNanos() / 4, new Pace(1, 8, true)));
         city.adopt(city.balance(profiles, city.map.servers()));
-        assertThat(city.loads(city.map)[2] / city.mean()).isLessThan(0.4);
     }
 
     @Test
