@@ -21,7 +21,7 @@ The planner should have made most of them needless, since it learns each server'
 | --- | --- |
 | `Heirs` | A region leaves if the others' matching would then take at most half of a tick, and returns above 65%. Only a slow link, slow cores or a stale view that has lasted 2 s goes regardless, and then waits a quarter as long to return. |
 | `slow_region` | Only for a region that is loaded late, after the planner has had its chance. Stolen time is not read any more. |
-| `Pace`, `Handicaps` | A report has the region's stretch and how late it is loaded, apart from its CPU time. A doubling that is costing results is followed at once, and anything else by a fifth with each report. |
+| `Pace`, `Handicaps` | A report has the region's stretch and how late it is loaded, apart from its CPU time. A doubling that has cost results in two reports is followed at once, its end by half with each report, and anything else by a fifth. |
 | `Calibration` | A region that is cut short teaches nothing of its server's CPU time. After two such reports it counts as 1.2 times the usual one. |
 | `RangeReassignment` | Half of a lost region's loading goes by the heirs' speeds, and half by their spare time |
 | `SlowStart` | A joiner gets what takes a usual server a tenth of a tick. That doubles with each report in which it kept up. |
@@ -29,7 +29,23 @@ The planner should have made most of them needless, since it learns each server'
 
 ## Measured
 
-RESULTS
+**The gain is in the drains that no longer happen, and in a server's return. The planner's other rules have shown no gain by themselves.**
+
+On ten separate machines, servers gave up their regions 0 to 2 times in each of seven runs, against 5 to 11 in each of six. The hosts and other code differed too, so their shares on time do not compare.
+
+On one busy machine two clusters of five one-core servers ran side by side, with 375,000 vehicles and 150,000 queries. The rig wrote the time that it stole into a mock of `/proc/stat`, so that the old rule could fire.
+Cells are ticks' worth of results lost, old against new. The machine's own stalls hit both, and are most of the second row. All samples equalled the oracle.
+
+| Fault | First pair | Second pair |
+| --- | ---: | ---: |
+| One server loses half of its time for 30 s | 8.1, 6.4 | 3.2, 3.3 |
+| Every host takes a changing share, up to half | 10.7, 7.1 | 10.3, 10.6 |
+| A server is lost, until it has a region again | 8.0, 9.1 | 9.7, 7.0 |
+| Its first 16 to 22 ticks with a region | 2.0, not reached | 1.8, 0.5 |
+| Cores in all | 4.0, 4.1 | 4.1, 4.1 |
+
+In both pairs the old code drained the robbed server and had it back 45 to 55 s later. The new code left it a third of its paths. The first pair's new code still followed one report, as in the table below.
+A pair of single runs on six servers had 3.1 against 0.5 for a zone's first 50 ticks back, by following the joiners' stretch alone.
 
 ## What lost
 
@@ -39,7 +55,8 @@ Runs are single, on servers of one core beside other work. Losses are in ticks' 
 | --- | --- |
 | Follow any change of stretch over 1.4 times at once | Healthy servers' reports differ by up to 1.85 times. It moved 197,000 paths against 131,000, and lost 1.37 against 1.71. |
 | The same, only for a region that is cut short, but without counting a late load | It made the first fault above far worse: that region went from 240,000 paths to 322,000. It lost 9.6 against 2.8, on a busier machine. |
-| Relieve a region after one report of being cut short, and fill its takers to 90% of a tick | Side by side with the old code it lost 2.60 against 1.13, and moved 380,000 paths against 180,000. A move cut its takers short, so they gave in turn, with a map every four ticks. `benchmarks/eager-relief.patch` has it. |
+| Relieve a region after one report of being cut short, and fill its takers to 90% of a tick | Side by side with the old code it lost 2.60 against 1.13, and moved 380,000 paths against 180,000. A move cut its takers short, so they gave in turn, with a map every four ticks. `benchmarks/eager-relief.patch` has those rules. |
+| Follow a doubling after one report of being cut short | On ten machines two heirs were loaded late in a recovery, and were taken to be three and four times as slow. They had half a share for 25 ticks while others were cut short. |
 | Give a cold server a region before its warm-up has ended, while half of the others are overloaded | Their overload passed, and the cold region cost 5% to 25% of the results for 25 ticks. The return lost 10.9 against 13.0, nearly all of both in the replicas' catching up. |
 | End the wait of a server that gave up only its leads, while the others are short of time | Two slow servers passed the leads to and fro every three seconds |
 | Delete `slow_region` too | Not built. A region with no paths measures nothing, and costly riders probe even a small one, so a late region must be able to go. |

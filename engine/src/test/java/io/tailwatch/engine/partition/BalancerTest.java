@@ -96,7 +96,8 @@ class BalancerTest {
         city.stretch[2] = 2.6;
         assertThat(city.busiest()).isGreaterThan(1.7);
         for (int report = 0; report < 2; report++) {
-            city.adopt(city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN));
+            city.adopt(
+                    city.balancer.next(city.map, city.profiles(city.map), city.map.servers(), Balancer.URGENT_STRAIN));
         }
         assertThat(city.busiest()).isLessThan(1.25);
         city.settled();
@@ -137,7 +138,9 @@ class BalancerTest {
     void aRegionThatIsLoadedTooLateToSearchIsNotTakenForAFastOne() {
         City city = new City(6, 22).settled();
         reportLoadedTooLate(city);
-        assertThat(city.loads(city.map)[2] / city.mean()).as("as an heir is once").isBetween(0.8, 1.0);
+        assertThat(city.loads(city.map)[2] / city.mean())
+                .as("as an heir is once")
+                .isBetween(0.8, 1.0);
         reportLoadedTooLate(city);
         assertThat(city.loads(city.map)[2] / city.mean()).isLessThan(0.4);
     }
@@ -164,9 +167,9 @@ class BalancerTest {
         City city = new City(6, 20);
         city.slowness[2] = 3;
         city.settled().settled().settled();
-        double before = city.loads(city.map)[2];
-        city.adopt(city.balance(city.profiles(city.map), new int[] {0, 1, 2, 3}));
-        assertThat(city.loads(city.map)[2] / before).isLessThan(1.8);
+        RegionMap old = city.map;
+        int moved = city.adopt(city.balance(city.profiles(old), new int[] {0, 1, 2, 3}));
+        assertThat(city.arrivals(old, 2)).isBetween(moved / 20, moved / 7);
     }
 
     @Test
