@@ -8,8 +8,6 @@ public enum Priority {
     LIVE,
     /** The region's work. There may be more than the cores can do, so it yields to the two above. */
     MATCHING,
-    /** Serving a region the paths that it needs at once, as after a loss. It is long, so it yields to the results that need none of them. */
-    REBUILDING,
     /** Work that no tick waits for, such as exports and checkpoints. It yields as matching does. */
     BACKGROUND,
     /** The warm-up, one long task that nothing may queue behind. It yields too. */

@@ -146,9 +146,6 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
 
     /** What no result waits for yields to what does. */
     public Priority priority() {
-        if (isFor(Purpose.REBUILD) && !Boolean.getBoolean("live")) {
-            return Priority.REBUILDING;
-        }
         return kind == Kind.POSITIONS || kind == Kind.KEYS || isFor(Purpose.FETCH)
                 ? Priority.BACKGROUND
                 : Priority.LIVE;

@@ -247,7 +247,7 @@ public final class PathService {
             answer(reads.getFirst(), answers);
             cpuNanos.add(platform.threadCpuNanos() - before);
             // An export's replies are large, so those that yield take turns.
-            (queue.priority == Priority.BACKGROUND ? Workers.INLINE : workers)
+            (queue.priority == Priority.LIVE ? workers : Workers.INLINE)
                     .run(reads.size() - 1, i -> timed(() -> answer(reads.get(i + 1), answers)));
             loop.execute(() -> {
                 queue.working = false;

@@ -57,7 +57,7 @@ final class Pool implements Executor {
     private double cpuMillis() {
         return switch (priority) {
             case SAVING, LIVE -> jvm.world.between(0.02, 0.5);
-            case MATCHING, REBUILDING, BACKGROUND, WARM_UP -> jvm.world.between(0.1, 2) * jvm.host.overload;
+            case MATCHING, BACKGROUND, WARM_UP -> jvm.world.between(0.1, 2) * jvm.host.overload;
         };
     }
 }
