@@ -96,6 +96,23 @@ class SteeringTest {
         assertThat(latest().fromTick()).isEqualTo(cluster.closedTick());
     }
 
+    /** They may have been made before it, and then lack the lost server's paths. */
+    @Test
+    void noMoveGoesByReportsOfARecoverysFirstTick() {
+        cluster.advance(3000);
+        cluster.network.down.add(2);
+        cluster.advance(50);
+        MapPlan recovery = latest();
+
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        assertThat(cluster.closedTick()).isEqualTo(recovery.fromTick());
+        assertThat(latest()).isEqualTo(recovery);
+
+        cluster.advance(1000);
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        assertThat(latest()).isNotEqualTo(recovery);
+    }
+
     @Test
     void aServerThatMayOnlyHaveStalledKeepsItsRegionForAMoment() {
         cluster.advance(3000);

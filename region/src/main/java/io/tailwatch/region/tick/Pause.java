@@ -69,7 +69,7 @@ final class Pause {
         Consumer<Workers> handover = hasFetched() ? input.takeLoad() : _ -> {};
         Region region = input.region();
         QuerySet queries = queriesAfter(now);
-        Runnable report = reportOnce();
+        Runnable report = reportOnce(now);
         // Broken off at once for every probe, it would never get anywhere.
         BooleanSupplier hadItsTurn = jobs.after(parts.timing().slice());
         jobs.startAlone(
@@ -168,7 +168,7 @@ final class Pause {
         region.keepWithin(parts.queryRoom().get());
         QuerySet queries = queriesAfter(now);
         TickMeter.Timeline times = timeline;
-        Runnable report = reportOnce();
+        Runnable report = reportOnce(now);
         jobs.startAlone(
                 hurry -> {
                     handover.accept(jobs.workers());
@@ -190,14 +190,15 @@ final class Pause {
     }
 
     /** For a job, before it warms any query: those first searches say nothing of later ticks' cost. */
-    private Runnable reportOnce() {
+    private Runnable reportOnce(RegionView now) {
         if (reported) {
             return () -> {};
         }
         reported = true;
         Region region = input.region();
         double stretch = jobs.takeStretch();
-        return () -> meter.report(region, stretch);
+        boolean isPlanned = tickSequence.isPlanned(now);
+        return () -> meter.report(region, stretch, isPlanned);
     }
 
     private boolean isOver(RegionView now) {

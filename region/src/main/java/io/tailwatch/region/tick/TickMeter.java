@@ -123,8 +123,12 @@ final class TickMeter {
                 : List.of();
     }
 
-    /** Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}. */
-    void report(Region region, double stretch) {
+    /**
+     * Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}.
+     *
+     * @param isPlanned false if a recovery has replaced its map. The regions' reports would then lack the lost servers' paths.
+     */
+    void report(Region region, double stretch, boolean isPlanned) {
         RegionView held = Objects.requireNonNull(region.held());
         parts.log().searched(held.tick());
         // A region that skips ticks needs a better map more than any.
@@ -134,7 +138,7 @@ final class TickMeter {
         if (stretches.size() > STRETCH_TICKS) {
             stretches.remove();
         }
-        if (Cadence.reportsAfter(held.tick()) || skipped) {
+        if (isPlanned && (Cadence.reportsAfter(held.tick()) || skipped)) {
             Pace pace = pace();
             boolean byCount = parts.config().partition().equals("count");
             CostProfile profile = region.profile(nanosPerTick(held.map().number(), pace.stretch()), byCount);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -233,6 +234,26 @@ class TickDriverTest {
 
         assertThat(live.certainBy(950)).isBetween(QUERIES / 4L, QUERIES - 1L);
         assertThat(live.certainBy(740)).isEqualTo(QUERIES);
+    }
+
+    /** Such reports lack the paths of the second server, so a map that went by them would take its ranges for empty. */
+    @Test
+    void regionsThatEndATickUnderAReplacedMapReportNoCost() {
+        Live live = new Live(5, 1);
+        while (!Cadence.reportsAfter(live.tick)) {
+            live.certainBy(50);
+        }
+        long close = WALL.closeMillis(live.tick);
+        live.at(close - 1, () -> live.cores.network.down.add(2));
+        live.at(close - 1, live.cores.network.calls::clear);
+        live.at(close + 20, () -> live.cores.network.delays.put(Topic.READ_PATHS, Duration.ofMillis(900)));
+        live.at(close + 860, () -> live.cores.network.down.add(3));
+        live.at(close + 860, live.cores.network.delays::clear);
+
+        live.cores.advanceTo(close + 2500);
+
+        assertThat(live.map().servers()).containsExactly(0, 1, 4);
+        assertThat(live.cores.network.calls).doesNotContainKey(Topic.REGION_REPORT);
     }
 
     @Test
