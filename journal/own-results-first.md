@@ -1,6 +1,6 @@
 # After a crash, own results first
 
-This overturns the recovery in [planned-moves.md](planned-moves.md).
+This overturns the recovery in [planned-moves.md](planned-moves.md). [Cheaper heirs](cheaper-heirs.md) follows it up.
 
 ## The problem
 
