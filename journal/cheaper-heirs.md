@@ -5,14 +5,14 @@ This goes on from [own-results-first](own-results-first.md) and [planned-moves](
 
 ## One loss, tick by tick
 
-The day on ten separate servers of 4 cores, before these changes. Three lost power about 100 ms after the close of tick 0. Times are milliseconds after that close, and CPU is a survivor's mean in that second, of 4,000.
+The day on ten separate servers of 4 cores, before these changes. Three lost power just after the close of tick 0. Times are milliseconds after that close, and CPU is a survivor's mean in that second, of 4,000.
 
-| Tick | On time | What the survivors did | Matching | Serving paths | Compiler | Idle |
+| Tick | On time | What the survivors did | Matching | Serving paths | Optimising compiler | Idle |
 | ---: | ---: | --- | ---: | ---: | ---: | ---: |
 | Before | 100% | Loaded by 90, and searched by 480 | 780 | 40 | 60 | 2,160 |
-| 0 | 56% | Own searches ended by 420. Elections ended at 416 to 519, and the map came at 746. | 614 | 277 | 250 | 1,029 |
+| 0 | 56% | Own searches ended by 420. Elections ended at 416 to 519, and the map came at 746. | 614 | 277 | 195 | 1,029 |
 | 1 | 8% | Read and loaded their inheritance until 2,158 to 2,331. The trace does not part the two. | 409 | 548 | 194 | 963 |
-| 2 | 15% | The plan took the arrivals into the forest, until 2,455 to 2,790. Few could still search. | 1,441 | 76 | 173 | 557 |
+| 2 | 15% | Plans went on until 2,455 to 2,790. Few could still search. | 1,441 | 76 | 173 | 557 |
 | 3 | 42% | Cold queries. Plans ran 145 to 1,164 ms into the tick. | 1,160 | 70 | 282 | 557 |
 | 4 | 59% | The same, by up to 824 | 1,319 | | 323 | 471 |
 | 5 | 71% | By up to 906 | 1,256 | 64 | 244 | 626 |
@@ -48,14 +48,14 @@ A first forest is made the same way, so the build that nothing could break off i
 
 | Each by itself | Before | After |
 | --- | --- | --- |
-| The forest: matching in the ten ticks after the loss's own, in usual ticks. Three seeds, in turn. | 13.6, 12.9, 11.9 | 9.5, 10.2, AFTER1 |
-| The twelve ticks of the return, in which the maps moved different numbers of paths | 18.4, 20.2, 14.3 | 13.8, 12.3, AFTER2 |
-| The loss's own tick, with all three changes | 4.3, 4.0, 3.9 | 3.4, 3.5, AFTER3 |
+| Mostly the forest: matching in the ten ticks after the loss's own, in usual ticks. Three seeds, in turn. | 13.6, 12.9, 11.9 | 9.5, 10.2, 9.8 |
+| The twelve ticks of the return, in which the maps moved different numbers of paths | 18.4, 20.2, 14.3 | 13.8, 12.3, 15.7 |
+| The loss's own tick, with all three changes | 4.3, 4.0, 3.9 | 3.4, 3.5, 2.9 |
 | Loading 281,000 paths on four threads, CPU ns a path. The median of 14, in one run each. | 3,074 | 2,443 with the sums and the order, and 1,617 without the lock too |
 | The same, wall ns | 989 | 858, and 541 |
 | Serving a path to four heirs on one thread, ns. Three pairs, side by side. | 1,233, 1,110, 1,397 | 1,095, 1,080, 1,211 |
 
-The last is near the noise: in `TakeoverBenchmark` serving took longer after the change than before, in two pairs. Its gain on several cores was not timed. Both builds' results had the same digests in every tick.
+The last is near the noise: in `TakeoverBenchmark` serving took longer after the change than before, in two pairs of three. Its gain on several cores was not timed. Both builds' results had the same digests in every tick.
 
 Half the day on ten servers of 2 cores of one quiet machine, in turn, with the first three changes and nothing else. The zone was the control leader's, and was away for 15 s.
 
@@ -66,7 +66,7 @@ Half the day on ten servers of 2 cores of one quiet machine, in turn, with the f
 | 43 | 4 | 4.96 | 0.47 | 4 | 2.52 | 0 |
 
 The first pair is not alike. The processes' CPU over whole runs fell by 6% in the median, but the host's speed varied by more. Every run's four samples equalled the oracle.
-With the changes to delivery and to the stop as well, one team lost 0.67 by day and 1.21 and 0.95 at half the peak. Those three runs are in the table below.
+With the changes to delivery, the log, drains and the stop as well, one team lost 0.67 by day and 1.21 and 0.95 at half the peak. Those three runs are in the table below.
 
 ## What lost, or was not built
 
@@ -91,7 +91,7 @@ With the changes to delivery and to the stop as well, one team lost 0.67 by day 
 On ten separate machines, with all but the fix of the reports, a zone cost the day 5.2 ticks and the peak 3.9, in one run each. Only the day was traced.
 
 - **A zone that is lost in two steps is inherited twice.** The maps came 370 ms apart, and heirs finished reading and loading for the first before they asked for the second. The last load ended 3 s after the first close.
-- **The read and the load still hold up the next tick.** They ended 700 to 1,500 ms after the map on the quiet machine, and that tick lost 11% to 100%.
+- **The read and the load still hold up the next tick.** On the quiet machine they ended 730 to 2,190 ms after their own tick's close, and the next tick lost 11% to 100%.
 - **Matching gets a third of the cores** while it catches up: 1,100 to 1,400 ms of 4,000. The compiler takes 200 to 300, and background work up to 480.
-- **On servers of one core** matching had a tenth of the process in the ticks after a loss, which cost 8.3. We suppose that the compiler had the rest. The run with a profiler crashed at its start.
+- **On servers of one core** matching had an eighth of the process in the ticks after a loss, which cost 8.3. We suppose that the compiler had the rest. The run with a profiler crashed at its start.
 - **Some of a pause still cannot be broken off.** For 860,000 paths on four fast cores, the start of a build takes 100 to 150 ms, and sorting the loose paths 35 to 50.
