@@ -1,17 +1,11 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.log.batch.Save;
-import io.tailwatch.model.Names;
-import io.tailwatch.model.VehicleNames;
-import io.tailwatch.paths.store.Stamp;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.stream.IntStream;
 
 /** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report, jump or flicker. */
 final class RandomTraffic {
@@ -21,9 +15,7 @@ final class RandomTraffic {
     private static final int ONE_SILENT_IN = 50;
     private static final int ONE_JUMP_IN = 500;
     private static final int ONE_FLICKERING_IN = 25;
-    private static final int SENDERS = 10;
 
-    private final Names.Hasher hasher = new Names.Hasher();
     private final RoadGraph graph;
     private final SplittableRandom random;
     private final int[] arcs;
@@ -66,22 +58,12 @@ final class RandomTraffic {
         return Point.of(edge, forwards ? drivenDm[vehicle] : graph.lengthDm(edge) - drivenDm[vehicle]);
     }
 
-    /** Moves every vehicle on, and gives the tick's requests. */
-    List<Save> report(long tick) {
-        return IntStream.range(0, SENDERS)
-                .mapToObj(sender -> report(tick, sender))
-                .toList();
-    }
-
-    /** Every other sender has names. The first has none, so the lowest numbers are all vehicles. */
-    private Save report(long tick, int sender) {
-        int from = sender * arcs.length / SENDERS;
-        int to = (sender + 1) * arcs.length / SENDERS;
-        long[] vehicles = new long[to - from];
-        long[] points = new long[to - from];
-        var names = new VehicleNames.Builder();
+    /** Moves every vehicle on, and stores the tick's positions. */
+    void report(long tick, PositionTable table) {
+        long[] vehicles = new long[arcs.length];
+        long[] points = new long[arcs.length];
         int count = 0;
-        for (int vehicle = from; vehicle < to; vehicle++) {
+        for (int vehicle = 0; vehicle < arcs.length; vehicle++) {
             if (vehicle % ONE_PARKED_IN != 0) {
                 drive(vehicle, random.nextInt(TOP_SPEED_DM));
             }
@@ -92,16 +74,10 @@ final class RandomTraffic {
             }
             if (random.nextInt(ONE_SILENT_IN) != 0) {
                 vehicles[count] = vehicle;
-                if (sender % 2 == 1) {
-                    String name = new UUID(0, vehicle).toString();
-                    names.set(count, name);
-                    vehicles[count] = hasher.number(name);
-                }
                 points[count++] = luck == 1 ? Point.of(random.nextInt(graph.edgeCount()), 0) : fix(vehicle);
             }
         }
-        return new Save(
-                tick, Arrays.copyOf(vehicles, count), Arrays.copyOf(points, count), names.build(), Stamp.NO_STAMPS);
+        table.store(tick, vehicles, points, count, new byte[count]);
     }
 
     /** One that flickers reports one of a few distant places half of the time. */

@@ -2,10 +2,6 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.search.PredictingEngine;
-import io.tailwatch.log.batch.NumberedPositions;
-import io.tailwatch.log.batch.PackedPositions;
-import io.tailwatch.log.batch.Save;
-import io.tailwatch.log.forward.Splitter;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
@@ -30,8 +26,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Saves and matches made-up traffic while a server starts, since vector code and the names' hash are many times slower until they
- * have been compiled. It shares nothing with the real region but the read-only index.
+ * Matches made-up traffic while a server starts, since vector code is many times slower until it has been compiled. It shares
+ * nothing with the real region but the read-only index.
  */
 public final class WarmUp {
     /** A small graph carries little traffic, and its server should start at once. */
@@ -128,7 +124,7 @@ public final class WarmUp {
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
         for (long tick = 0; tick < ticks && !isOver.getAsBoolean(); tick++) {
-            traffic.report(tick).forEach(this::save);
+            traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);
             if (tick % (window.period() + 1) == window.period() / 2) {
@@ -142,14 +138,6 @@ public final class WarmUp {
             regions.forEach(region -> region.prepare(queries, workers, () -> false));
         }
         return results;
-    }
-
-    /** As a gateway, a leader and a replica do in turn. */
-    private void save(Save request) {
-        List<PackedPositions> batches = Splitter.batchesOf(request);
-        if (!batches.isEmpty()) {
-            var _ = NumberedPositions.store(NumberedPositions.of(batches, table).batch(), table);
-        }
     }
 
     /** Cuts the curve among the vehicles, which fill only a little of it. */
