@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Has a starting server's threads wait for the compilers. On full cores they would otherwise spend those cores in the
+ * Has a restarted server's threads wait for the compilers. On full cores they would otherwise spend those cores in the
  * interpreter, and starve the compilers. A warm server must not wait, since each recompilation would stop a search.
  * See journal/waiting-for-the-compilers.md.
  */
