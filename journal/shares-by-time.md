@@ -31,7 +31,7 @@ The planner should have made most of them needless, since it learns each server'
 
 **The gain is in the drains that no longer happen, and in a server's return. The planner's other rules have shown no gain by themselves.**
 
-On ten separate machines, servers gave up their regions 0 to 2 times in each of seven runs, against 5 to 11 in each of six. The hosts and other code differed too, so their shares on time do not compare.
+On ten separate machines, servers gave up their regions 0 to 2 times in each of eight runs, against 5 to 11 in each of six. The hosts and other code differed too, so their shares on time do not compare.
 
 On one busy machine two clusters of five one-core servers ran side by side, with 375,000 vehicles and 150,000 queries. The rig wrote the time that it stole into a mock of `/proc/stat`, so that the old rule could fire.
 Cells are ticks' worth of results lost, old against new. The machine's own stalls hit both, and are most of the second row. All samples equalled the oracle.
@@ -45,7 +45,6 @@ Cells are ticks' worth of results lost, old against new. The machine's own stall
 | Cores in all | 4.0, 4.1 | 4.1, 4.1 |
 
 In both pairs the old code drained the robbed server and had it back 45 to 55 s later. The new code left it a third of its paths. The first pair's new code still followed one report, as in the table below.
-A pair of single runs on six servers had 3.1 against 0.5 for a zone's first 50 ticks back, by following the joiners' stretch alone.
 
 ## What lost
 
@@ -57,7 +56,7 @@ Runs are single, on servers of one core beside other work. Losses are in ticks' 
 | The same, only for a region that is cut short, but without counting a late load | It made the first fault above far worse: that region went from 240,000 paths to 322,000. It lost 9.6 against 2.8, on a busier machine. |
 | Relieve a region after one report of being cut short, and fill its takers to 90% of a tick | Side by side with the old code it lost 2.60 against 1.13, and moved 380,000 paths against 180,000. A move cut its takers short, so they gave in turn, with a map every four ticks. `benchmarks/eager-relief.patch` has those rules. |
 | Follow a doubling after one report of being cut short | On ten machines two heirs were loaded late in a recovery, and were taken to be three and four times as slow. They had half a share for 25 ticks while others were cut short. |
-| Give a cold server a region before its warm-up has ended, while half of the others are overloaded | Their overload passed, and the cold region cost 5% to 25% of the results for 25 ticks. The return lost 10.9 against 13.0, nearly all of both in the replicas' catching up. |
+| Give a cold server a region before its warm-up has ended, while half of the others are overloaded | Their overload passed, and the cold region cost 5% to 25% of the results for 25 ticks. The return lost 10.9 against 13.0, most of both in the replicas' catching up. |
 | End the wait of a server that gave up only its leads, while the others are short of time | Two slow servers passed the leads to and fro every three seconds |
 | Delete `slow_region` too | Not built. A region with no paths measures nothing, and costly riders probe even a small one, so a late region must be able to go. |
 
