@@ -29,22 +29,27 @@ The planner should have made most of them needless, since it learns each server'
 
 ## Measured
 
-**The gain is in the drains that no longer happen, and in a server's return. The planner's other rules have shown no gain by themselves.**
+**The gain is in the drains that no longer happen, and in a server's return. The planner's other rules mend faults that its logs and tests show, but have shown no gain in a run.**
 
 On ten separate machines, servers gave up their regions 0 to 2 times in each of eight runs, against 5 to 11 in each of six. The hosts and other code differed too, so their shares on time do not compare.
 
 On one busy machine two clusters of five one-core servers ran side by side, with 375,000 vehicles and 150,000 queries. The rig wrote the time that it stole into a mock of `/proc/stat`, so that the old rule could fire.
 Cells are ticks' worth of results lost, old against new. The machine's own stalls hit both, and are most of the second row. All samples equalled the oracle.
 
-| Fault | First pair | Second pair |
-| --- | ---: | ---: |
-| One server loses half of its time for 30 s | 8.1, 6.4 | 3.2, 3.3 |
-| Every host takes a changing share, up to half | 10.7, 7.1 | 10.3, 10.6 |
-| A server is lost, until it has a region again | 8.0, 9.1 | 9.7, 7.0 |
-| Its first 16 to 22 ticks with a region | 2.0, not reached | 1.8, 0.5 |
-| Cores in all | 4.0, 4.1 | 4.1, 4.1 |
+| Fault | First pair | Second pair | Third, whose old code had no drains |
+| --- | ---: | ---: | ---: |
+| One server loses half of its time for 30 s | 8.1, 6.4 | 3.2, 3.3 | 3.4, 6.0 |
+| Every host takes a changing share, up to half | 10.7, 7.1 | 10.3, 10.6 | 12.1, 12.1 |
+| A server is lost, until it has a region again | 8.0, 9.1 | 9.7, 7.0 | 2.6, 3.9 |
+| Its first 16 to 22 ticks with a region | 2.0, not reached | 1.8, 0.5 | 1.0, 0.1 |
+| Cores in all | 4.0, 4.1 | 4.1, 4.1 | 3.8, 3.9 |
 
-In both pairs the old code drained the robbed server and had it back 45 to 55 s later. The new code left it a third of its paths. The first pair's new code still followed one report, as in the table below.
+In the first two the old code drained the robbed server and had it back 45 to 55 s later. The new code left it a third of its paths. The first pair's new code still followed one report, as in the table below.
+
+**So it has not beaten no drains,** which lost 19.6 in all against 22.5. One cluster of a pair often has slower cores, which is about as large an effect.
+
+A fourth pair had a quarter of the city in one team. The new code lost 2.5 to a server robbed of 65% for 20 s, 0.1 to one robbed of 45%, and 2.8 to a narrow link, which it drained.
+The old code lost 3.6, 1.2 and 7.5, but used a third more CPU time and was losing results before any fault, so that is no comparison. The bad hour, a hot spot and a slow disk were not timed.
 
 ## What lost
 
