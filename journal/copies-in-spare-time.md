@@ -53,14 +53,18 @@ The first pair lost different zones. Losses are in ticks' worth of results, and 
 | 7101 | Now | 9.6 | 98.60% | 0.7 | 798 | 14 | 1.4 | 100% | 811 |
 | 7102 | Before | 9.3 | 99.96% | 11.7 | 939 | 22 | 11.5 | 99.91% | 904 |
 | 7102 | Now | 12.0 | 97.59% | 3.7 | 936 | 11 | 2.2 | 100% | 853 |
+| 7103 | Before | 8.8 | 100% | 23.7 | 953 | 22 | 20.2 | 100.00% | 889 |
+| 7103 | Now | 9.1 | 99.79% | 6.6 | 939 | 11 | 12.4 | 99.99% | 860 |
 
 The servers were full, so their CPU hardly differs. These logs were an eighth of the day's. The last column's losses include the moves of regions to cold servers, which came later in the new build.
-**The new build refused more positions at the loss itself,** in the two seconds after the elections. No code of this change runs then, and it was not traced.
+
+**Positions are still refused at the loss itself,** before any copy, and in these pairs more by the new build: 0.36 and 0.62 of a tick's in the two seconds after the elections, and 0.5 in a later run. Every request waits for every shard, so an election leaves a backlog, which full cores then clear slowly.
+No copy runs then. With the crash fixed at 30 ms after a close, the old build refused 0.11 and 0.01, and the new one 0.04. So it is probably the moment of the crash and chance, but that is not proved.
 
 ## Wrong guesses
 
 - *A returning server is in no hurry.* It began its warm-up only when it was ready, and so got its region 43 to 50 s after its start, not 12. The seven others lost 5% to 15% of the day's results for 25 ticks meanwhile, on hosts that took a tenth of their cores.
-  A region needs no replica, so the warm-up now begins when the server has read its own logs. `/readyz` still waits for the replicas, since another server may be stopped then. On one core the warm-up then began 16 s after the start, not 32, in one run each.
+  A region needs no replica, so the warm-up now begins when the server has read its own logs. `/readyz` still waits for the replicas, since another server may be stopped then. On one core the warm-up then began 15 s after the start, not 32, in one run each.
 - *Spare time will do most of it.* On the ten machines a returning zone's backlog took the whole 30 s, so the deadline set its pace. A quarter of it went while regions waited for paths. Overdue batches now keep clear of the close too, which was not measured alone.
 - *The lag is greatest at the start.* A follower that answers and takes nothing falls further behind, and was then overdue from its first batch.
 

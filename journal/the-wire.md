@@ -1,7 +1,7 @@
 # What the log and the links cost, and what holds up a message
 
 At the peak with a zone lost, sending, the log and the kernel took nearly twice the cores that matching did. By day a server sent 21 to 29 MB and wrote 26 a tick, for 600,000 positions.
-**The only large gap in the log was [copying replicas](copies-in-spare-time.md). What is left is six times its limit, and flat.** This follows [direct-writes](direct-writes.md).
+**The only large gap in the log was [copying replicas](copies-in-spare-time.md). What is left is five times its limit, and flat.** This follows [direct-writes](direct-writes.md).
 
 ## One position
 
