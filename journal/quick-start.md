@@ -1,5 +1,7 @@
 # A quicker start
 
+> **Partly overturned.** Rarer notices do not keep the quick compiler's queue short on full cores: see [waiting-for-the-compilers](waiting-for-the-compilers.md).
+
 After a power cut a server spent under an eighth of its first 20 s in optimised code. The compilers took two fifths.
 This entry overturns [starts.md](starts.md#loading-classes), which chose a plain archive of classes.
 

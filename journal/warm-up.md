@@ -1,6 +1,6 @@
 # Starting and warming up
 
-> **Partly overturned.** The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md).
+> **Partly overturned.** The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). A restarted server's threads do [wait for the compilers](waiting-for-the-compilers.md), until it is warm.
 
 After a power cut of all servers, positions were refused for up to 30 s, and results stayed stale for longer. Six mechanisms were meant
 to make a start quick. Traced by thread and second, several of them were what made it slow.

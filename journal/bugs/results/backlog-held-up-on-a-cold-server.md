@@ -23,6 +23,7 @@ One more run of that command, at e4a273fd, passed.
 [Later changes](../../fixed-cost.md#the-fault-test) made it two batches, and the command still passes only at times.
 [A cheaper backlog in one batch, and a lower priority for the compilers](../../backlog-on-busy-cores.md#a-tenth-of-a-core), did not make it pass. On a full host it also fails with `NO_RECOVERY`. No test asserts speed.
 [On cores of its own](../../backlog-on-busy-cores.md#on-cores-of-its-own) it passed 1 run of 3, and always recovered. Compiling sooner gained nothing.
+[Waiting for the compilers](../../waiting-for-the-compilers.md#what-it-costs) did not cure it either: on a busy host it failed its one run, and `all-down` failed with and without.
 
 **Tests.** `LargeEventsTest.aColdServerGivesABacklogWithinTheFaultTestsLimit`, `ManualStreamsTest.aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady`, `LiveStreamsTest.aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm` and `LiveStreamsTest.aServerThatIsStartingTakesNoStreamWhileItsQueriesAreBeingReplayed`.
 `BusyStartTest`, expected to fail, gives simulated servers such stops whenever a stream opens, which is far more often than real ones have them.
