@@ -72,8 +72,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [following-a-spot](following-a-spot.md) | Can the busiest of forty regions stay within 1.4 times the mean? | Not without raising the mean: stripes lost | Yes |
 | [own-results-first](own-results-first.md) | A warm second holder, or a cold takeover? | Cold, after the survivors' own results. A second holder costs a third more and saves little | Yes |
 | [stalls](stalls.md) | Why does a stall cost more than its length, and how is a late tick explained? | Followers keyed, and elections failed. Servers tell their steps with their heartbeats. | Yes |
-| [a-regions-cores](a-regions-cores.md) | Why do a region's cores idle, and when should searches stop? | Late probes and serial stretches of the pause; five sixths stays | Partly |
-| [ten-cities](ten-cities.md) | What makes ten cities late on twenty machines? | Robbed hosts and the start; 99.2% once slow servers drain | Yes |
+| [a-regions-cores](a-regions-cores.md) | Why do a region's cores idle, and when should searches stop? | Late probes and serial stretches of the pause; five sixths stays | In part: see [when-searches-stop](when-searches-stop.md) |
+| [ten-cities](ten-cities.md) | What makes ten cities late on twenty machines? | Robbed hosts and the start; 99.2% once slow servers drain | In part: see [shares-by-time](shares-by-time.md) |
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 | [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
@@ -81,6 +81,8 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [founding-a-team](founding-a-team.md) | Why did founding a team cost results? | Pauses copied into untouched heap | |
 | [covered-teams](covered-teams.md) | Why did a fault in one team cost the other results? | A covered team waits for its server, and duplicates go last | |
 | [teams](teams.md) | Can spare servers make a stall cost nothing? | Teams that form and merge by time and memory: 0.11 ticks lost to pauses, against 1.95 | |
+| [shares-by-time](shares-by-time.md) | How do drains, maps and teams keep from making a busy cluster worse? | A slow server gets less, and its region leaves only for servers with time. A quicker planner lost. | Yes |
+| [cheaper-heirs](cheaper-heirs.md) | What does a lost zone cost its heirs? | Mostly the forest's rebuild and a lock. Arrivals now join the serving tree. Separate machines still lose over three ticks. | Yes |
 
 ## Saving positions
 
@@ -126,7 +128,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [delivery](delivery.md) | How can one subscriber not cost another? | Each stream is in one state, and past ticks take turns | In part. No stream waits for a backfill now: see [two-copies](two-copies.md). |
 | [two-copies](two-copies.md) | What does a resumed stream get after a server is lost? | The copy on a second server, or `incomplete` at once | In part. A result is now copied before it is delivered: see [copy-first](copy-first.md). |
 | [copy-first](copy-first.md) | Can a delivered result still be lost? | No: it is copied first | In part. The twin is chosen by zone, room and speed: see [twins](twins.md). |
-| [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
+| [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | In part: see [the-bytes-of-a-result](the-bytes-of-a-result.md) |
 | [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | In part: see [results-in-parts](results-in-parts.md) |
 | [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
 | [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Partly: see [a-lost-servers-streams](a-lost-servers-streams.md) |
@@ -157,7 +159,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | --- | --- | --- | --- |
 | [heartbeats-and-clocks](heartbeats-and-clocks.md) | How is a death noticed within a tick, and a wrong clock outvoted? | Six neighbours, a lease, and bounds on every peer's clock | In part. The monotonic clock is checked too, and a zone is not waited for: see [slipping-clocks](slipping-clocks.md). |
 | [slipping-clocks](slipping-clocks.md) | What if the monotonic clock stops or leaps, or a whole zone falls silent? | Seals and events wait for a round trip. A zone is lost at once. | Yes |
-| [draining](draining.md) | How does a slow, full or stopping server cost no more than a dead one? | It compares its waits with the others', and announces what it gives up | Yes |
+| [draining](draining.md) | How does a slow, full or stopping server cost no more than a dead one? | It compares its waits with the others', and announces what it gives up | In part: see [shares-by-time](shares-by-time.md) |
 | [copies-in-spare-time](copies-in-spare-time.md) | How does copying replicas cost no tick? | One to a server at a time, on idle cores, by a deadline | Yes |
 | [zones](zones.md) | How does a cluster outlive a third of its servers? | A server with no zone is a zone by itself, so one rule places everything | Yes |
 | [cold-joiners](cold-joiners.md) | Why did a restart cost more than the stop? | One region with cold code made every costly rider late, so a joiner warms up first | Yes |
@@ -170,11 +172,12 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | In part. The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). |
 | [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | In part. What queries keep is now bounded: see [query-memory](query-memory.md). |
 | [query-memory](query-memory.md) | Why did a crowd kill servers that showed room? | Queries kept more than they were charged, so all now share one budget | Yes |
-| [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | Yes |
+| [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | In part: see [waiting-for-the-compilers](waiting-for-the-compilers.md) |
+| [waiting-for-the-compilers](waiting-for-the-compilers.md) | Why is a restart of all slow on full cores? | The quick compiler searched its own queue. A restarted server's threads now wait for the compilers, and a new one's do not. | Yes |
 | [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | In part: see [the-way-in](the-way-in.md) |
 | [jvm-flags](jvm-flags.md) | Can small servers compile less? | Yes, with less inlining | In part. The compiler no longer has a low priority: see [warm-up](warm-up.md). |
 | [dead-voter](dead-voter.md) | How does a restart stop needing a dead server's word? | Its seat is taken away where the majority stays as large, and given back before it has caught up | Yes |
-| [hosting-generations](hosting-generations.md) | How does a server run groups that come and go? | Only a named process begins one, without proof; only the newest of a shard counts | Yes |
+| [hosting-generations](hosting-generations.md) | How does a server run groups that come and go? | Only a named process begins one, without proof; only the newest of a shard counts | In part: see [copies-in-spare-time](copies-in-spare-time.md) |
 | [lease](lease.md) | How can a lost shard be replaced without an operator or a wrong result? | Leases of 30 ticks from the control log, and a new generation after them | Yes |
 | [no-choice-between-histories](no-choice-between-histories.md) | How does a cluster go on from a doubtful past? | Under a new name, or not at all: a server that meets another history stops | Yes |
 | [consensus-as-state-machines](consensus-as-state-machines.md) | How are proof and repair tested? | As state machines without threads or clocks, which the simulation runs | Yes |
@@ -189,7 +192,7 @@ The [bugs](bugs/README.md) are sorted by area, each with its status. The [record
 | [pacing-between-sites](pacing-between-sites.md) | Why were links between sites slow, with room to spare? | BBR forgets its rate in a lull, so a connection with no backlog gets a new one. The rig's relay was full too. | Yes |
 | [the-peak](the-peak.md) | What does a query cost, and how do a million fit five servers? | A region gets one room, and bounds its guests' watches and probes itself. So a query is charged only where it is served. | |
 | [the-cost-of-a-query](the-cost-of-a-query.md) | What of a query's cost at the peak is not matching? | Passes, objects and copies. Routine queries now have flat rows, and names are copied while they are in the cache. | Yes |
-| [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | Yes |
+| [events-in-pieces](events-in-pieces.md) | Why does one slow region make a whole tick late? | Every feed waited for it, and then all were sent at once. Events now leave in pieces. | In part: see [the-last-moment](the-last-moment.md) |
 | [the-last-moment](the-last-moment.md) | Why did overload make whole ticks late? | Gateways waited for a roll call. They now stop in time if they are in touch, and sooner under lasting overload. | Yes |
 | [the-bytes-of-a-result](the-bytes-of-a-result.md) | What does a result cost in bytes, and which are waste? | 415 sent, against a least of 310. Repairs, lists and given-up records swelled the bad ticks. | Yes |
 | [fixed-cost](fixed-cost.md) | What does a server cost with no load, and at its start? | A tenth of a core, and 18 core-seconds. A quarter fewer wake-ups saved almost nothing. Capped scouts and frames in pieces did pay. | |

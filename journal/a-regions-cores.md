@@ -1,6 +1,6 @@
 # Why a region's cores idle
 
-> **Partly overturned.** Higher tiers do stop at 3/4: see [probes-first](probes-first.md).
+> **Partly overturned.** Higher tiers do stop at 3/4: see [probes-first](probes-first.md). Searches [stop sooner](when-searches-stop.md) while delivery is slow.
 
 ## The problem
 

@@ -5,6 +5,7 @@ Network cuts, slow servers and rolling restarts. [The list of areas](../README.m
 | Entry | What went wrong | Status |
 | --- | --- | --- |
 | [rolling-restart-costs-ticks](rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | open |
+| [map-drawn-without-the-lost-paths](map-drawn-without-the-lost-paths.md) | The first move after a loss took the lost ranges for empty | fixed |
 | [slowest-server-keeps-its-region](slowest-server-keeps-its-region.md) | The slowest server keeps its region while two others drain | fixed |
 | [lossy-server-keeps-its-work](lossy-server-keeps-its-work.md) | A server that lost many packets kept its work | fixed |
 | [blocked-dialler-stayed-ready](blocked-dialler-stayed-ready.md) | A firewall stopped one server's connections to another, and nobody stood aside | fixed |

@@ -4,8 +4,8 @@ The three Kafka connectors. [The list of areas](../README.md) explains each stat
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [shared-id-froze-the-offsets](shared-id-froze-the-offsets.md) | One id that many phones shared froze the positions sink's offsets | partly fixed |
 | [kafka-records-that-only-a-timestamp-orders](kafka-records-that-only-a-timestamp-orders.md) | A ride's records that only Kafka's timestamp orders can count wrongly | limit |
-| [shared-id-froze-the-offsets](shared-id-froze-the-offsets.md) | One id that many phones shared froze the positions sink's offsets | fixed |
 | [sink-refused-a-clock-ahead](sink-refused-a-clock-ahead.md) | The positions sink saved nothing of a phone whose clock was 3 s ahead | fixed |
 | [refusal-failed-a-running-task](refusal-failed-a-running-task.md) | A refused token or certificate, or a proxy's 413, failed a running Kafka task for good | fixed |
 | [kafka-transaction-expired](kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | fixed |

@@ -1,6 +1,6 @@
 # One id that many phones shared froze the positions sink's offsets
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent check by a model that wrote none of the product. With 1,000 phones that reported as "unknown", the offset was 360 s behind after 360 s, and nothing was logged.
 

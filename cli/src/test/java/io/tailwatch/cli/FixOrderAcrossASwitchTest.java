@@ -15,32 +15,39 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FixOrderAcrossASwitchTest {
     @TempDir
     Path folder;
 
-    @Test
-    void aSuccessorRefusesAnOlderFixAndKnowsARepeat() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSuccessorRefusesAnOlderFixAndKnowsARepeat(boolean hasFollowedLong) throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 300 --seed 1 --out @/g");
         try (var _ = start("old", "--tick-ms 500 --window 2 --shards 2");
                 var _ = start("new", "--standby-of @/old --shards 3")) {
             Run.succeeding(folder, "switch --to @/new --only-follow");
             // A fix may be saved up to this long before its time, and the successor must have every such tick to say
             // that it was not.
-            Thread.sleep(BatchTime.MOST_AHEAD_MILLIS + 2500);
+            Thread.sleep(hasFollowedLong ? BatchTime.MOST_AHEAD_MILLIS + 2500 : 0);
             long made = System.currentTimeMillis();
             long first = answer("old", made - 2000, 1).path("tick").asLong();
             assertThat(answer("old", made, 2).path("tick").asLong()).isGreaterThan(first);
 
             Run.succeeding(folder, "switch --to @/new");
 
-            assertThat(answer("new", made - 1000, 3).at("/rejected/0").toString())
-                    .contains("late", "a newer fix of this vehicle is saved in an earlier tick");
+            JsonNode refusal = answer("new", made - 1000, 3).at("/rejected/0");
+            if (hasFollowedLong) {
+                assertThat(refusal.toString())
+                        .contains("late", "a newer fix of this vehicle is saved in an earlier tick");
+            } else {
+                assertThat(refusal.path("reason").asText()).isIn("late", "expired");
+            }
             assertThat(answer("new", made - 2000, 1).path("accepted").asInt()).isOne();
         }
     }
@@ -63,6 +70,7 @@ class FixOrderAcrossASwitchTest {
                         JsonNode.class);
                 JsonNode refusal = reply.at("/rejected/0");
                 if (reply.path("accepted").asInt() > 0
+                        || refusal.path("reason").asText().equals("expired")
                         || (refusal.path("reason").asText().equals("late") && refusal.has("detail"))) {
                     return reply;
                 }

@@ -111,7 +111,10 @@ class TeamRuleTest {
 
     @Test
     void aMomentWithNoQueriesDoesNotUndoASplit() {
-        run(14, () -> 100);
+        while (cluster.clusterState().teams().staying().getFirst().servers().size() == 5) {
+            run(1, () -> 100);
+        }
+        assertThat(cluster.clusterState().teams().staying()).hasSize(1);
         hasWork = false;
         run(3, () -> 100);
         hasWork = true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.engine.partition.Cadence;
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -23,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TickDriverTest {
@@ -150,6 +152,24 @@ class TickDriverTest {
         long[] later = LongStream.range(0, 12).map(_ -> live.certainBy(900)).toArray();
         assertThat(Arrays.stream(later, 6, 12).sum())
                 .isGreaterThan(Arrays.stream(onTime, 6, 12).sum());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 1.1", "400, 1.8, 2.2"})
+    void aRegionReportsHowLateItsPathsAreLoaded(int loadMillis, double least, double most) {
+        Live live = new Live(3, 1);
+        for (int i = 0; i < 12; i++) {
+            live.at(
+                    WALL.closeMillis(live.tick) - 1,
+                    () -> live.cores.platforms.forEach(
+                            platform -> platform.jobTimes.put(Priority.MATCHING, Duration.ofMillis(loadMillis))));
+            live.at(
+                    WALL.closeMillis(live.tick) + 50,
+                    () -> live.cores.platforms.forEach(platform -> platform.jobTimes.clear()));
+            live.certainBy(800);
+        }
+        CostProfile report = CostProfile.decode(live.cores.network.lastRequests.get(Topic.REGION_REPORT));
+        assertThat(report.pace().lateness()).isBetween(least, most);
     }
 
     @Test

@@ -41,6 +41,8 @@ public final class SteppedNetwork {
     /** Calls between different servers so far. */
     public final Map<Topic, Integer> calls = new EnumMap<>(Topic.class);
 
+    public final Map<Topic, byte[]> lastRequests = new EnumMap<>(Topic.class);
+
     /** Between the sites, if there are any. A server's site is its id mod 3. */
     public long siteRoundTripMillis;
 
@@ -92,6 +94,7 @@ public final class SteppedNetwork {
         @Override
         public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
             calls.merge(topic, server == self ? 0 : 1, Integer::sum);
+            lastRequests.put(topic, request);
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             wire.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
             send(server, HOP.plus(delays.getOrDefault(topic, Duration.ZERO)), () -> {
