@@ -111,14 +111,15 @@ class TeamRuleTest {
 
     @Test
     void aMomentWithNoQueriesDoesNotUndoASplit() {
-        while (cluster.clusterState().teams().staying().getFirst().servers().size() == 5) {
+        int ticks = 0;
+        for (; cluster.clusterState().teams().staying().getFirst().servers().size() == 5; ticks++) {
             run(1, () -> 100);
         }
         assertThat(cluster.clusterState().teams().staying()).hasSize(1);
         hasWork = false;
         run(3, () -> 100);
         hasWork = true;
-        run(14, () -> 100);
+        run(28 - ticks, () -> 100);
         assertThat(teams()).isEqualTo(TWO);
     }
 
