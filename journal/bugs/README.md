@@ -18,7 +18,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [client](client/README.md) | Sending, subscriptions, repeats and `RideEvidence` | 0 | 0 | 0 | 43 | 0 |
 | [clocks](clocks/README.md) | Wrong, leaping and frozen clocks, and the manual clock | 0 | 0 | 2 | 16 | 0 |
 | [dual-writing](dual-writing/README.md) | The deleted way to move, in which clients wrote to two clusters | 0 | 0 | 0 | 0 | 38 |
-| [failover](failover/README.md) | Network cuts, slow servers and rolling restarts | 1 | 0 | 0 | 16 | 0 |
+| [failover](failover/README.md) | Network cuts, slow servers and rolling restarts | 2 | 0 | 0 | 16 | 0 |
 | [inputs](inputs/README.md) | Positions, road maps, CSV files and `replay` | 1 | 0 | 1 | 39 | 0 |
 | [kafka](kafka/README.md) | The three Kafka connectors | 0 | 1 | 1 | 56 | 12 |
 | [live-map](live-map/README.md) | The rider's, the incident's and the cluster's view | 0 | 0 | 0 | 22 | 0 |

@@ -4,6 +4,7 @@ Network cuts, slow servers and rolling restarts. [The list of areas](../README.m
 
 | Entry | What went wrong | Status |
 | --- | --- | --- |
+| [samples-differ-after-a-restart-of-all](samples-differ-after-a-restart-of-all.md) | After a restart of all at full size, some exact results differ from the oracle | open |
 | [rolling-restart-costs-ticks](rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | open |
 | [map-drawn-without-the-lost-paths](map-drawn-without-the-lost-paths.md) | The first move after a loss took the lost ranges for empty | fixed |
 | [slowest-server-keeps-its-region](slowest-server-keeps-its-region.md) | The slowest server keeps its region while two others drain | fixed |
