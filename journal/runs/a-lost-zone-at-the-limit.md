@@ -224,7 +224,15 @@ With no fault the peak's tick took 496 ms, against 524 for the old build on that
 
 ## The city on one machine
 
-CITY
+Five servers of 4 cores, 80 ticks of which 50 have a hot spot, in the order old, new, new, old. There was time for two pairs. Both builds saved every timely position.
+
+| | Old | New |
+| --- | --- | --- |
+| On time | 100, 99.93% | **99.9996**, 100% |
+| p50, ms | 311, 375 | **324, 438** |
+| Cores | 8.3, 10.0 | **8.8, 10.5** |
+
+The new build took 5% more CPU in both pairs, on a machine whose speed changed by 20% between them.
 
 ## What stands in the way
 
