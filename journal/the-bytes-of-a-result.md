@@ -41,7 +41,7 @@ Most figures are from the rig's counters, for all servers together. The rig's sh
 
 **The largest waste is still there.** After a loss each store copies a minute of results again at 30 MB a second, just as the heirs are cold. On the rig that was 100 to 134 MB a tick for about eight ticks, four times the ticks' own copies.
 
-[A patch](../benchmarks/paced-repairs.patch) keeps that pace while a quarter of a tick is spare, and goes down to a tenth of it with none. Spare is what was left at the gateways' [last moment](the-last-moment.md) when a tick had come whole.
+A patch (`benchmarks/paced-repairs.patch`) keeps that pace while a quarter of a tick is spare, and goes down to a tenth of it with none. Spare is what was left at the gateways' [last moment](the-last-moment.md) when a tick had come whole.
 It sent 10 to 14 MB a tick. Its gain in results was not shown: with it and the standing list, three seeds had 49%, 30% and 73% on time, against 58%, 52% and 35%.
 
 It is out because it weakens promise 3. Under overload the results from before a loss would keep one copy, some until they expire, and a second loss in that minute would lose them. The promise allows that only within a few seconds.

@@ -234,6 +234,16 @@ Five servers of 4 cores, 80 ticks of which 50 have a hot spot, in the order old,
 
 The new build took 5% more CPU in both pairs, on a machine whose speed changed by 20% between them.
 
+A bad hour of 200 ticks on a quiet machine had a crash and a server with stolen time. The builds ran in turn, with seeds 9601 to 9603. All saved every timely position, and their samples equalled the oracle.
+
+| | Old | New |
+| --- | --- | --- |
+| On time | 100, 100, 100% | 100, **99.9991, 99.69%** |
+| p99, ms | 557, 573, 537 | **643, 758, 848** |
+| Cores | 9.0, 8.8, 8.4 | 8.6, 8.9, 8.1 |
+
+**The new build is worse here.** The sick server cost neither anything. But the second team now [forms 35 s later](../shares-by-time.md), only a few ticks before these runs' first fault, and the worst run lost 0.6 of a tick to a crash. That those are connected is a guess.
+
 ## What stands in the way
 
 | Goal | Reached | The measurement |
